@@ -83,8 +83,8 @@ def test_a_router_that_starts_on_a_full_disk_runs_and_recovers_when_there_is_roo
     convict_x(mesh)
     await_verdict(*mesh)
     d.kill()
-    damage = {"kept": "true", "spoiled": "shred -n 1 state_dir/*", "empty": "rm -r *"}[disk]
-    d.host.run(f"cd {disk_of_d}; {damage}; cat /dev/zero > filler", check=False)
+    damage = {"kept": "true", "spoiled": "find state_dir -type f | xargs shred -n 1", "empty": "rm -r *"}[disk]
+    d.host.run(f"cd {disk_of_d}; {damage}; cat /dev/zero > filler || test $(stat -fc %a .) = 0")
     d.start()
     if disk == "kept":
         assert d.excluded() == VERDICT

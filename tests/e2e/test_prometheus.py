@@ -26,6 +26,11 @@ def lab(tmp_path_factory):
     tally("lab", "down", "--dir", folder / "lab")
 
 
+def let_b_drop(lab):
+    attack = {"routers": ["b"], "action": "drop", "rate": 0.05, "customer": "acme", "cover": "none"}
+    tally("lab", "do", "--dir", lab, json.dumps({"attack": attack}))
+
+
 def alerts_at(prometheus):
     """Those that fire, and those that will if their cause lasts."""
     return json.loads(fetch(prometheus, "/api/v1/alerts"))["data"]["alerts"]
@@ -74,8 +79,7 @@ def test_prometheus_scrapes_a_lab_and_the_alert_names_the_attacker(lab, promethe
 
     wait_until(lambda: len(api("query?query=tallymesh_responsive==1")["result"]) == 6)
     assert firing() == []
-    attack = {"routers": ["b"], "action": "drop", "rate": 0.05, "customer": "acme", "cover": "none"}
-    tally("lab", "do", "--dir", lab, json.dumps({"attack": attack}))
+    let_b_drop(lab)
     wait_until(lambda: {"alertname": "TallymeshRouterConvicted", "culprit": "b", "severity": "critical"} in firing())
 
 
@@ -85,15 +89,20 @@ def test_the_dashboard_uses_only_metrics_that_exist_and_shows_that_conviction(la
         path = "/api/v1/query?" + urllib.parse.urlencode({"query": query, "time": moment})
         return json.loads(fetch(prometheus, path))["data"]["result"]
 
+    let_b_drop(lab)  # the test before may have been left out, or have failed before that
     text = (ROOT / "packaging" / "dashboard.json").read_text()
     for metric in set(re.findall(r"(?:tallymesh[_:]|process_)\w+", text)):
         wait_until(lambda: values(metric))
     panels = {panel["title"]: panel["targets"][0]["expr"] for panel in json.loads(text)["panels"]}
     for query in panels.values():
         wait_until(lambda: values(query) or query.endswith("> 0"))
-    # A scrape that takes over a second leaves its router out. So the panel is read at a moment when none has.
-    all_scraped = "count(sum_over_time(up[3s]) >= 3 and min_over_time(up[3s]) == 1) == 6"
+    # A slow scrape leaves its router out, a router that has stalled names no verdict until it has caught up, and the
+    # rules can be late. So the panel is read within four seconds in which none of that happened.
+    steady = """count(count_over_time(tallymesh_excluded{verdict="convicted"}[4s])
+                      == on (instance) (count_over_time(up[4s]) >= 4)) == 6
+                and count_over_time(tallymesh:half_of_routers[4s]) >= 4"""
     moments = []
-    wait_until(lambda: moments.extend(values(all_scraped)) or moments)
-    shown = [one["metric"] for one in values(panels["Verdicts that most routers hold"], moments[0]["value"][0])]
+    wait_until(lambda: moments.extend(values(steady)) or moments)
+    moment = moments[0]["value"][0] - 1  # a scrape that is under way may yet add to the last second
+    shown = [one["metric"] for one in values(panels["Verdicts that most routers hold"], moment)]
     assert {"verdict": "convicted", "link": "b"} in shown
