@@ -115,6 +115,21 @@ events: [{at_s: 20, cut: [[u, v]], for_s: 5}])");
   EXPECT_EQ(outcome.loss_since(80), 0);
 }
 
+// Then both of its held links are the only way to q, and come up. But they are not the only way from a to y.
+TEST_F(AStreamThatHasLeftALinkWhichDropsLargeDatagrams, DoesNotGoBackWhenTheRouterBehindItLosesItsLastLink) {
+  map.line({"u", "q"}, "cost: 100, delay_ms: 5");
+  sim::Simulation& run = run_until_the_firewall_filters(R"(
+duration_s: 35
+traffic:
+  pps_per_router: 0
+  streams:
+    - {name: there, from: a, to: y, pps: 200, size: 1000}
+    - {name: back, from: y, to: a, pps: 200, size: 1000}
+events: [{at_s: 20, cut: [[u, q]], for_s: 5}])");
+  const Outcome outcome(run.finish());
+  known_bug("last-link-opens-the-holes", [&] { EXPECT_EQ(outcome.loss_since(15), 0); });
+}
+
 // Each fails once, which gives no verdict: a record would be too large to cross.
 TEST(TwoLinksThatDropLargeDatagrams, DoNotKeepGivingWayToEachOther) {
   Sketch map;

@@ -43,6 +43,7 @@ def peak(m: Mesh) -> None:
                 time.sleep(3)
     export_and_verify(m, "y", "exported")
     finish(m, 165)
+    m.ask("drops", m.routers, "show", "drops", "--json")
 
 
 @play(190)
