@@ -2,7 +2,7 @@
 
 **State:** fixed.
 
-**Now.** The store counts its commits, and a file beside it holds the count of the last that was confirmed. A store that is behind it is damaged, so the parser of SQLite's log is gone. That file is synced within 4 s, so after a loss of power a log that has also lost just those seconds raises no alarm. But then there is no mark either, and the router catches up before it seals or answers. Blame is confirmed after one fsync: until the next pulse empties the log, within 4 s, that file also holds a spare copy of it ([why](../detection.md); `KeepsBlameThatIsStillInItsLogWhateverBecomesOfThat`). So the same two faults together can now lose the blame of those seconds too. What follows is from before [that design](../whole-stores.md), which lists the tests that changed.
+**Now.** The store counts its commits, and a file beside it holds the count of the last that was confirmed. A store that is behind it is damaged, so the parser of SQLite's log is gone. That file is synced within 4 s, so after a loss of power a log that has also lost just those seconds raises no alarm. But then there is no mark either, and the router catches up before it seals or answers. Blame is confirmed after one fsync: until the next pulse empties the log, within 4 s, that file also holds a spare copy of it ([why](../detection.md); `KeepsBlameThatIsStillInItsLogWhateverBecomesOfThat`). That copy is [synced with the log](blame-in-the-log.md). What follows is from before [that design](../whole-stores.md), which lists the tests that changed.
 
 **How it showed.** A tester suspected it. On twelve real routers, one was killed after a conviction, and one bit of its `store.db-wal` was flipped. It came back behind a cut, beside one with an empty disk.
 Both were `running` with no alarm. It said "Nothing is excluded.", and sealed six epochs unlike the mesh.

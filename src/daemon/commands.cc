@@ -179,36 +179,51 @@ Json canvass(const CommandTarget& target, const Json& request) {
   return {{"query", to_hex(as_bytes(result->query))}, {"asked", result->asked}, {"answers", answers}};
 }
 
-constexpr std::pair<std::string_view, Json (*)(const CommandTarget&, const Json&)> kCommands[] = {
-    {"status", status},
-    {"events", events},
-    {"route_of", route_of},
-    {"evidence", evidence},
-    {"pardon", pardon},
-    {"order", order},
-    {"drain", drain},
-    {"resume", resume},
-    {"credentials", credentials},
-    {"signed", operators_words},
-    {"advertisement", advertisement},
-    {"prove_name", prove_name},
-    {"roll_call", roll_call},
-    {"muster", muster},
-    {"canvass", canvass},
-    {"certificates", certificates},
-    {"declarations", declarations}};
+enum class CommandKind {
+  kQuestion,  // all that a NOC may ask
+  kInquiry,   // changes nothing either, but makes work for the whole mesh
+  kChange,
+};
 
-// All that a NOC may ask. A muster and a roll call change nothing either, but they make work for the whole mesh.
-constexpr std::string_view kQuestions[] = {"status",       "events",        "route_of",   "evidence",
-                                           "credentials",  "advertisement", "prove_name", "canvass",
-                                           "certificates", "declarations",  "signed"};
+struct Command {
+  std::string_view name;
+  CommandKind kind;
+  Json (*run)(const CommandTarget&, const Json&);
+};
+
+// tests/e2e/test_stopped_commands.py reads this list, and needs a case for each change.
+constexpr Command kCommands[] = {
+    {"status", CommandKind::kQuestion, status},
+    {"events", CommandKind::kQuestion, events},
+    {"route_of", CommandKind::kQuestion, route_of},
+    {"evidence", CommandKind::kQuestion, evidence},
+    {"pardon", CommandKind::kChange, pardon},
+    {"order", CommandKind::kChange, order},
+    {"drain", CommandKind::kChange, drain},
+    {"resume", CommandKind::kChange, resume},
+    {"credentials", CommandKind::kQuestion, credentials},
+    {"signed", CommandKind::kQuestion, operators_words},
+    {"advertisement", CommandKind::kQuestion, advertisement},
+    {"prove_name", CommandKind::kQuestion, prove_name},
+    {"roll_call", CommandKind::kInquiry, roll_call},
+    {"muster", CommandKind::kInquiry, muster},
+    {"canvass", CommandKind::kQuestion, canvass},
+    {"certificates", CommandKind::kQuestion, certificates},
+    {"declarations", CommandKind::kQuestion, declarations},
+};
+
+bool is_of_kind(const std::string& name, CommandKind kind) {
+  return std::ranges::any_of(kCommands, [&](const Command& one) { return one.name == name && one.kind == kind; });
+}
 
 }  // namespace
+
+bool changes_the_router(const Json& request) { return is_of_kind(request.at("command"), CommandKind::kChange); }
 
 Json run_command(const CommandTarget& target, const Json& request) {
   const std::string wanted = request.at("command");
   std::vector<std::string_view> names{"reload", "customer"};
-  for (const auto& [name, command] : kCommands) {
+  for (const auto& [name, kind, command] : kCommands) {
     if (name == wanted) return command(target, request);
     names.push_back(name);
   }
@@ -217,7 +232,7 @@ Json run_command(const CommandTarget& target, const Json& request) {
 
 std::function<Json()> answer_question(const CommandTarget& target, const Json& request) {
   const std::string wanted = request.at("command");
-  if (std::ranges::count(kQuestions, wanted) == 0)
+  if (!is_of_kind(wanted, CommandKind::kQuestion))
     throw BadInput("the NOC's listener is read-only; '" + wanted + "' needs the router's own control socket");
   if (wanted == "status") return gather_status(target, request);
   return [answer = std::make_shared<Json>(run_command(target, request))] { return std::move(*answer); };

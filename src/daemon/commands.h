@@ -15,6 +15,10 @@ struct CommandTarget {
   std::function<ProcessStatus()> process;
 };
 
+// Such a command is confirmed only once all that the router has written so far is synced. That covers a repeat, which
+// writes nothing itself.
+bool changes_the_router(const Json& request);
+
 // All but `reload` and `customer`, whose answers must wait. A refusal is thrown.
 Json run_command(const CommandTarget& target, const Json& request);
 

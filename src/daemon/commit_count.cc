@@ -6,6 +6,7 @@
 #include <fstream>
 
 #include "base/limits.h"
+#include "crypto/keys.h"
 #include "daemon/sync_count.h"
 #include "operator/files.h"
 
@@ -13,6 +14,17 @@ namespace tallymesh {
 namespace {
 
 constexpr std::streamsize kLongestSpare = limits::kLargestMessage;
+
+// Each is the sizes of its key and its value, a space, and then those two. An empty key and a checksum end them.
+std::string text_of_spares(const Entries& spares) {
+  std::string text;
+  for (const auto& [key, value] : spares) text += fmt::format("{} {} {}{}", key.size(), value.size(), key, value);
+  return fmt::format("{}0\n{:02x}\n", text, fmt::join(crypto::sha256(as_bytes(text)), ""));
+}
+
+Descriptor open_count(const std::filesystem::path& file) {
+  return Descriptor(::open(file.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0644));
+}
 
 }  // namespace
 
@@ -23,7 +35,6 @@ std::optional<uint32_t> CommitCount::read() const {
   return (std::ifstream(file_) >> commits >> again) && commits == again ? std::optional(commits) : std::nullopt;
 }
 
-// Each is the sizes of its key and its value, a space, and then those two. An empty key ends them.
 Entries CommitCount::read_spares() const {
   std::ifstream in(file_);
   in.ignore(kLongestSpare, '\n');
@@ -36,19 +47,28 @@ Entries CommitCount::read_spares() const {
   return spares;
 }
 
+bool CommitCount::holds_just(const Entries& spares) const {
+  std::ifstream in(file_);
+  in.ignore(kLongestSpare, '\n');
+  const std::string wanted = text_of_spares(spares);
+  std::string found(wanted.size(), '\0');
+  return in.read(found.data(), std::ssize(found)) && found == wanted;
+}
+
+void CommitCount::create() const { open_count(file_); }
+
 // In place, so that the count needs no room on the disk and no sync of the folder.
 bool CommitCount::write(uint32_t commits, const Entries& spares) const {
-  std::string text = fmt::format("{0:10} {0:10}\n", commits);
-  for (const auto& [key, value] : spares) text += fmt::format("{} {} {}{}", key.size(), value.size(), key, value);
-  text += "0\n";
-  const Descriptor out(::open(file_.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0644));
+  const std::string text = fmt::format("{0:10} {0:10}\n{1}", commits, text_of_spares(spares));
+  const Descriptor out = open_count(file_);
   return out && ::pwrite(out.get(), text.data(), text.size(), 0) == std::ssize(text);
 }
 
-void CommitCount::sync() const {
+bool CommitCount::sync() const {
   const Descriptor file(::open(file_.c_str(), O_RDONLY | O_CLOEXEC));
-  if (file) ::fdatasync(file.get());
+  const bool is_synced = file && ::fdatasync(file.get()) == 0;
   count_sync();
+  return is_synced;
 }
 
 }  // namespace tallymesh

@@ -1,7 +1,7 @@
 // How many commits the store has confirmed, in a file beside it. SQLite takes a log that has lost its end for a commit
 // that a crash cut short, and says nothing. A store that is behind this count has lost what it confirmed.
 //
-// The file also has a spare copy of the blame that is still only in that log, so that such a loss takes none of it.
+// The file also has a spare copy of the blame and pardons that are only in that log, so that such a loss takes none.
 #pragma once
 
 #include <filesystem>
@@ -21,9 +21,14 @@ class CommitCount {
   std::optional<uint32_t> read() const;
   // As many as can be read. What they hold is for the router to check.
   Entries read_spares() const;
+  // Whether those are all, by their checksum.
+  bool holds_just(const Entries& spares) const;
+  // So that a sync of the folder covers it.
+  void create() const;
+  const std::filesystem::path& file() const { return file_; }
   // Once the commit is durable, so that the count is never ahead of a sound store. False if that failed.
   bool write(uint32_t commits, const Entries& spares) const;
-  void sync() const;
+  bool sync() const;
 
  private:
   std::filesystem::path file_;

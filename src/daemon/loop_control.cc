@@ -20,12 +20,8 @@ void Daemon::Loop::on_command(const Json& request, const ControlServer::Reply& r
   if (request.at("command") == "reload") return reload(reply);
   if (request.at("command") == "customer") return customers_.answer(request, reply);
   if (request.at("command") == "status" && request.value("full", false)) return reply_with_map(request, reply);
-  const uint64_t ticket = last_ticket_;
   const Json answer = run_command(command_target(), request);
-  // One that is handed over again may still be on its way to the disk.
-  const bool must_last =
-      request.at("command") == "pardon" || request.at("command") == "order" || request.value("keep", false);
-  must_last || (request.at("command") == "drain" && last_ticket_ != ticket) ? reply_when_stored(reply) : reply(answer);
+  changes_the_router(request) ? reply_when_stored(reply) : reply(answer);
 }
 
 // To write a large map as JSON takes a tenth of a second, for which forwarding must not wait.

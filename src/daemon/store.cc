@@ -14,6 +14,9 @@ constexpr Duration kRetryPeriod = 250ms;
 constexpr Duration kPatience = 2s;
 static_assert(kPatience < std::chrono::seconds(limits::kDelta));
 
+// To tidy takes five syncs, and a record that comes meanwhile must not run out of patience.
+constexpr Duration kSlowCommit = kPatience / 8;
+
 // Time in which the whole process stood still is not held against the disk.
 constexpr Duration kLongestTurn = 100ms;
 
@@ -90,7 +93,9 @@ void Store::sync_count_with_pulse(const Entries& changes) {
 std::string Store::try_write(const Entries& changes) {
   if (failing_) return "database or disk is full";
   try {
-    database_->write(changes, /*tidies=*/changes.contains(std::string(verdict::Ledger::kPulseKey)));
+    const auto began = std::chrono::steady_clock::now();
+    database_->write(changes, /*tidies=*/!is_slow_ && changes.contains(std::string(verdict::Ledger::kPulseKey)));
+    is_slow_ = std::chrono::steady_clock::now() - began > kSlowCommit;
     if (mark_) mark_->on_commit(database_->progress());
     return {};
   } catch (const std::runtime_error& error) {

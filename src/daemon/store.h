@@ -45,6 +45,7 @@ class Store {
   Callbacks callbacks_;
   Mark* mark_;
   bool is_count_owed_ = false;  // a sync, since more than the pulse was written
+  bool is_slow_ = false;        // the last commit
   std::atomic<bool> failing_ = false;
 
   std::mutex mutex_;

@@ -50,6 +50,19 @@ TEST(ALedgerOfTheFirstVersion, KeepsItsConvictionsAndPardonsAndOnlyItsOwnVerdict
   EXPECT_THAT(disk.erased, testing::ElementsAre("link/3.1/0/01")) << "its author declares that one again";
 }
 
+TEST(ALedgerOfALaterVersion, KeepsTheEntriesThatThisOneDoesNotKnow) {
+  const std::filesystem::path data = TALLYMESH_SOURCE_DIR "/tests/data/second-version";
+  Entries entries = entries_in(data);
+  entries["later"] = entries["later/1.1"] = entries["aside/later"] = "something new";
+  const wire::Self self = self_in(data);
+  const Clock clock(Instant(1h), MeshTime(1'900'000'000s));
+  Counters counters;
+  Disk disk;
+  Ledger ledger(self, clock, counters, disk);
+  EXPECT_EQ(ledger.load(entries), 0);
+  EXPECT_THAT(disk.erased, testing::IsEmpty());
+}
+
 TEST(ALedgerOfTheSecondVersion, KeepsEveryVerdictWithItsEvidence) {
   const std::filesystem::path data = TALLYMESH_SOURCE_DIR "/tests/data/second-version";
   const wire::Self self = self_in(data);

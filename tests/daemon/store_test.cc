@@ -8,6 +8,7 @@
 #include <fstream>
 #include <future>
 
+#include "daemon/sync_count.h"
 #include "temp_folder.h"
 
 namespace tallymesh {
@@ -255,6 +256,52 @@ TEST_F(DatabaseTest, KeepsBlameThatIsStillInItsLogWhateverBecomesOfThat) {
     fs::resize_file(after_crash / "store.db-wal", size);
     EXPECT_TRUE(Database(after_crash.path()).entries() == database.entries()) << size;
   }
+}
+
+TEST_F(DatabaseTest, SyncsBlameOrAPardonInItsLogAndInASpareCopyAndNothingElse) {
+  Database database(folder.path());
+  database.write({{"a", "1"}});
+  for (const auto* key : {"accusation/1.1/2.1", "finding/1.1/x", "pardon/1.1"}) {
+    const std::string count = read_file(folder / "commits").substr(0, 22);
+    const size_t size = fs::file_size(folder / "store.db-wal");
+    const uint64_t syncs = syncs_counted();
+    database.write({{key, "1"}});
+    EXPECT_EQ(syncs_counted() - syncs, 2) << key;
+    const auto lose_power = [&](const fs::path& log) {  // the new count was not synced
+      fs::resize_file(log, size);
+      write_file(log.parent_path() / "commits", read_file(folder / "commits").replace(0, count.size(), count));
+    };
+    EXPECT_EQ(start_after_crash(folder, lose_power).second, database.entries().size()) << key;
+  }
+}
+
+TEST_F(DatabaseTest, NoticesAFlippedBitAnywhereInAnEntryAndDoesNotUseIt) {
+  const Entries entries = {{"aside/drains", "kept"}, {"aside/other", "sound"}};
+  Database(folder.path()).write(entries);
+  const std::string whole = read_file(file);
+  const std::string row = "aside/drainskept";
+  for (size_t offset = 0; offset < row.size(); ++offset) {
+    const TempFolder other;
+    std::string flipped = whole;
+    flipped.at(whole.find(row) + offset) ^= 1;
+    write_file(other / "store.db", flipped);
+    Database database(other.path());
+    EXPECT_NE(database.damage(), "") << offset;
+    EXPECT_FALSE(database.entries().contains("aside/drains")) << offset;
+    EXPECT_EQ(database.entries().at("aside/other"), "sound") << offset;
+  }
+}
+
+TEST_F(DatabaseTest, TakesNoChangeByAVersionWithoutChecksumsForDamage) {
+  Database(folder.path()).write({{"a", "1"}, {"b", "1"}});
+  sqlite3* older = nullptr;
+  ASSERT_EQ(sqlite3_open(file.c_str(), &older), SQLITE_OK);
+  const char* changes = "REPLACE INTO entries VALUES (x'61', x'32'); DELETE FROM entries WHERE key = x'62'";
+  EXPECT_EQ(sqlite3_exec(older, changes, nullptr, nullptr, nullptr), SQLITE_OK);
+  sqlite3_close(older);
+  const Database database(folder.path());
+  EXPECT_EQ(database.damage(), "");
+  EXPECT_EQ(database.entries(), (Entries{{"a", "2"}}));
 }
 
 TEST_F(DatabaseTest, MovesBlameOutOfItsLogWithTheNextOtherWrite) {

@@ -56,7 +56,7 @@ class OldMesh(SmallMesh):
         with contextlib.closing(sqlite3.connect(copy / "store.db")) as store:
             entries = dict(store.execute("SELECT * FROM entries"))
         shutil.rmtree(copy)
-        kinds = (b"accusation/", b"finding/", b"pardon/")
+        kinds = (b"accusation/", b"finding/", b"pardon/", b"aside/order/", b"aside/drains")
         return {key: value for key, value in entries.items() if key.startswith(kinds)}
 
     def is_valid(self, evidence: Path) -> bool:
@@ -84,6 +84,25 @@ def test_routers_keep_every_verdict_and_pardon_of_their_old_stores(old: OldMesh)
         assert old.logged(name, "alarm", "detail") == []
         old.kill(name)
         assert before[name].items() <= old.lasting_records(name).items()
+
+
+def test_a_store_without_checksums_keeps_its_orders_drains_and_blame(tmp_path_factory: pytest.TempPathFactory) -> None:
+    with contextlib.closing(OldMesh(tmp_path_factory.mktemp("m"), RELEASE)) as old:
+        shutil.rmtree(old.folder / "d/state")
+        with tarfile.open(ROOT / "tests/data/old-meshes/a01601c2-state.tar.xz") as archive:
+            archive.extractall(old.folder / "d")
+        before = old.lasting_records("d")
+        assert sum(key.startswith(b"aside/order/") for key in before) == len(["avoid", "clear"])
+        for _ in ("as it was left", "with checksums"):
+            old.start("d")
+            status = old.status("d")
+            assert status["drained"]
+            assert [one["name"] for one in status["neighbors"] if one["drained_here"]] == ["c"]
+            assert old.blamed("d") == set(BLAME)
+            tally("drain", "--keep", *old.sockets("d"))
+            assert old.logged("d", "alarm", "detail") == []
+            old.kill("d")
+            assert old.lasting_records("d") == before
 
 
 def test_old_evidence_files_are_valid_and_so_are_those_made_from_old_stores(old: OldMesh, tmp_path: Path) -> None:
