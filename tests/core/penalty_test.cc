@@ -46,6 +46,14 @@ class APenalty : public testing::Test {
                    }};
 };
 
+TEST_F(APenalty, IsForgivenByAnOrderFromBeforeTheHostsBoot) {
+  penalty_.resume(kLink, {.until = now() + 10min, .offended = Instant(-20s)});
+  penalty_.forgive(kLink, Instant(-30s));
+  EXPECT_TRUE(penalty_.is_on_probation(kLink));
+  penalty_.forgive(kLink, Instant(-10s));
+  EXPECT_FALSE(penalty_.is_on_probation(kLink));
+}
+
 TEST_F(APenalty, PutsAVerdictDownToCutsOnlyWhileTheLinksFailuresWouldGiveNone) {
   penalty_.report(kLink, Offence::kFailure, now());
   EXPECT_FALSE(penalty_.is_unstable_for_cuts(kLink));

@@ -39,6 +39,7 @@ events: [)" + events + "]")) {
   }
   void wait(Duration time) { run.run_until(run.now() + time); }
   pb::Status status(const std::string& router) { return run.router(router)->status(Router::Detail::kBrief); }
+  bool is_unstable() { return std::ranges::count(status("a").exclusions(), "unstable:x:c", &pb::Exclusion::id) > 0; }
   bool uses_x() { return std::ranges::count(run.route_of_stream("acme"), map["x"]) > 0; }
 
   Sketch map;
@@ -110,6 +111,42 @@ TEST(AnOrder, IsRefusedIfItIsForgedMisdatedOrEndless) {
   EXPECT_THAT(mesh.hand("a", wire::sign(mesh.order(pb::Order::AVOID, {"x"}, 1h), crypto::SecretKey(crypto::Secret{7}))),
               testing::HasSubstr("not signed"));
   EXPECT_TRUE(mesh.uses_x());
+}
+
+TEST(AnOrderThatNeighborsFoundTooEarly, IsSentAgain) {
+  OrderedMesh mesh("{at_s: 3, clock_step: {routers: [a], by_ms: 200}}, {at_s: 4, crash: [a], for_s: 0.5}");
+  mesh.run.run_until(6s);
+  ASSERT_EQ(mesh.hand("a", mesh.sign(mesh.order(pb::Order::AVOID, {"x"}, 1h, 59990ms))), "");
+  ASSERT_EQ(mesh.status("z").orders_size(), 0);
+  mesh.wait(35s);
+  EXPECT_EQ(mesh.status("z").orders_size(), 1);
+}
+
+TEST(AnOrderToAvoid, IsObeyedFromTheFirstPacketByAnIngressThatBootsAnHourAhead) {
+  OrderedMesh mesh("{at_s: 5, clock_step: {routers: [a], by_ms: 3600000}}, {at_s: 6, crash: [a], for_s: 0.5}");
+  ASSERT_EQ(mesh.hand("a", mesh.avoid({"x"}, 10min)), "");
+  for (mesh.run.run_until(6600ms); mesh.run.now() < 15s; mesh.wait(20ms)) ASSERT_FALSE(mesh.uses_x());
+  EXPECT_EQ(mesh.run.route_of_stream("acme"), mesh.map.route({"a", "b", "y", "c", "z"}));
+}
+
+TEST(AnOrderThatHasEnded, StaysSoWhenAllBootInThePast) {
+  OrderedMesh mesh(
+      "{at_s: 10, clock_step: {routers: [a, b, x, y, c, z], by_ms: -3600000}}, "
+      "{at_s: 11, crash: [a, b, x, y, c, z], for_s: 1}");
+  ASSERT_EQ(mesh.hand("a", mesh.avoid({"x"}, 5s)), "");
+  mesh.run.run_until(40s);
+  EXPECT_EQ(mesh.status("a").orders_size(), 0);
+}
+
+TEST(APardon, EndsAVerdictWithoutBlameHoweverSoonAfterItTheAuthorRestarts) {
+  for (const double at_s : {40.2, 40.5, 40.8}) {
+    OrderedMesh mesh(
+        fmt::format("{}, {{at_s: 40, pardon: [x]}}, {{at_s: {}, crash: [c], for_s: 0.5}}", kThreeQuickCuts, at_s));
+    mesh.run.run_until(39s);
+    ASSERT_TRUE(mesh.is_unstable());
+    mesh.run.run_until(80s);
+    EXPECT_FALSE(mesh.is_unstable()) << at_s;
+  }
 }
 
 TEST(AnOrderThatARouterHasSignedItself, IsRejectedByItsNeighbours) {
@@ -208,6 +245,32 @@ TEST(AnOrderToClear, ForgivesNothingThatCameAfterItWasSigned) {
   mesh.wait(10s);
   EXPECT_FALSE(mesh.status("a").exclusions().empty());
   EXPECT_FALSE(mesh.uses_x());
+}
+
+TEST(AnOrderToClear, IsCarriedOutHoweverSoonAfterItTheAuthorsRestart) {
+  for (const double at_s : {40.1, 40.6, 41.1}) {
+    OrderedMesh mesh(fmt::format("{}, {{at_s: {}, crash: [x, c], for_s: 0.5}}", kThreeQuickCuts, at_s));
+    mesh.run.run_until(40s);
+    ASSERT_TRUE(mesh.is_unstable());
+    ASSERT_EQ(mesh.hand("x", mesh.clear({"x", "c"})), "");
+    mesh.wait(35s);
+    EXPECT_FALSE(mesh.is_unstable()) << at_s;
+  }
+}
+
+TEST(AnOrderToClear, GoesByItsDateWhateverDiskTheAuthorsComeBackWith) {
+  for (const std::string_view disk : {"", ", disk: empty", ", disk: old"}) {
+    for (const bool is_older : {true, false}) {
+      OrderedMesh mesh(fmt::format("{}, {{at_s: 40, crash: [x, c], for_s: 0.5{}}}", kThreeQuickCuts, disk));
+      if (!is_older) mesh.run.run_until(35s);
+      const pb::Signed clear = mesh.clear({"x", "c"});
+      mesh.run.run_until(50s);
+      ASSERT_TRUE(mesh.is_unstable());
+      ASSERT_EQ(mesh.hand("b", clear), "");
+      mesh.wait(35s);
+      EXPECT_EQ(mesh.is_unstable(), is_older) << disk;
+    }
+  }
 }
 
 TEST(AnOrderToClear, LetsNoDropperStay) {

@@ -25,6 +25,11 @@ void Penalty::Figure::add(Instant now, double amount) {
   updated = now;
 }
 
+bool Penalty::Account::has_offended_after(Instant when) const {
+  const auto has_grown = [&](const Figure& figure) { return figure.value > 0 && figure.updated > when; };
+  return has_grown(strikes) || has_grown(failures) || probation.offended > when;
+}
+
 std::optional<Offence> Penalty::Account::score(Offence offence, Instant when, Instant now) {
   const Weight weight = sanction_for(offence).weight;
   if (weight == Weight::kDecisive) return offence;
@@ -86,7 +91,7 @@ void Penalty::give_verdict(const Route& subject, Account& account, Offence offen
   } else if (now >= account.probation.until) {
     account.only_overdrawn_since = now;
   }
-  account.last_verdict = now;
+  account.probation.offended = now;
   begin(account.probation, sanction.probation, now);
   if (sanction.verdict == Verdict::kLossy) account.probation.lossy_until = account.probation.until;
   declare_(subject, sanction.verdict, sanction.reason);
@@ -98,6 +103,10 @@ void Penalty::allow_for(const verdict::Declaration& declaration, Probation& prob
   const Instant now = clock_.now();
   const Instant since = clock_.instant_of(MeshTime(declaration.since * 1s));
   const bool is_lossy = declaration.verdict == Verdict::kLossy;
+  // One that this start has signed may only repeat a verdict, and then dates no offence.
+  const Instant signed_by = std::min(now, since - limits::kDelta * 1s);
+  if (!probation.offended || signed_by <= booted_)
+    probation.offended = std::max(probation.offended.value_or(signed_by), signed_by);
   if (declaration.probation == 0s) {
     if (now >= probation.until)
       begin(probation, is_lossy ? limits::kLongProbation : limits::kShortProbation, std::min(now, since));
@@ -143,9 +152,10 @@ void Penalty::resume(const Route& subject, const Probation& probation) {
 
 void Penalty::forgive(const Route& part, Instant until) {
   for (auto& [subject, account] : accounts_) {
-    const Instant offended = std::max({account.strikes.updated, account.failures.updated, account.last_verdict});
-    if (offended <= until && verdict::holds_part(subject, part))
-      account = {.probation = {.until = clock_.now(), .declared = account.probation.declared}};
+    if (!verdict::holds_part(subject, part) || account.has_offended_after(until)) continue;
+    const Probation old = account.probation;
+    account = {
+        .probation = {.until = std::min(old.until, clock_.now()), .declared = old.declared, .offended = old.offended}};
   }
 }
 

@@ -16,7 +16,8 @@ struct Probation {
   Duration length{};
   Instant until{};
   Instant lossy_until{};
-  Epoch declared = 0;  // of the latest declaration that it allows for
+  Epoch declared = 0;               // of the latest declaration that it allows for
+  std::optional<Instant> offended;  // when it last began, as far as is known
 };
 
 class Penalty {
@@ -66,10 +67,10 @@ class Penalty {
     Figure cuts;      // their part of the failures
     int episode = 0;  // failures, each soon after the one before
     Probation probation;
-    Instant last_verdict{};
     std::optional<Instant> only_overdrawn_since;
 
     double total(Instant now) const { return strikes.at(now) + failures.at(now); }
+    bool has_offended_after(Instant when) const;
     // Each returns the offence for which a verdict is now due, if one is.
     std::optional<Offence> score(Offence offence, Instant when, Instant now);
     std::optional<Offence> score_failure(Instant when, Instant now);

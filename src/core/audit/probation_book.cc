@@ -27,9 +27,15 @@ void ProbationBook::forgive(RouterId router) {
   }
 }
 
-void ProbationBook::clear(const Route& part, Instant until) {
-  penalty_.forgive(part, until);
-  cleared_.push_back(part);
+// It rests only on what is stored, so it comes out the same after a restart, and in whatever order things arrive.
+void ProbationBook::forgive_by_date(std::span<const verdict::Declaration> declared) {
+  for (const auto& [part, until] : cleared_) penalty_.forgive(part, until);
+  if (std::ranges::none_of(declared, [&](const auto& one) { return ledger_.predates_a_pardon(one); })) return;
+  for (auto [at, end] = verdict::pardons_among(ledger_.records()); at != end; ++at) {
+    const verdict::Record& pardon = at->second;
+    if (pardon.parties[0].generation > 0)
+      penalty_.forgive({pardon.parties[0].id}, clock_.instant_of(MeshTime(pardon.epoch * 1s)));
+  }
 }
 
 void ProbationBook::review() {
@@ -40,10 +46,12 @@ void ProbationBook::review() {
     if (penalty_.probation_of(one.segment).declared == 0 && ledger_.predates_a_pardon(one))
       penalty_.resume(one.segment, {.until = clock_.now(), .declared = one.since});
   }
+  penalty_.review(declared);  // which dates the verdicts that the book lacks
+  forgive_by_date(declared);
   const std::vector<Route> passed = penalty_.review(declared);
   if (ledger_.may_store_aside()) save(declared);
   for (const Route& segment : passed) {
-    const auto is_in_it = [&](const Route& part) { return verdict::holds_part(segment, part); };
+    const auto is_in_it = [&](const auto& clear) { return verdict::holds_part(segment, clear.first); };
     ledger_.lift(segment, std::ranges::any_of(cleared_, is_in_it));
   }
   cleared_.clear();
@@ -75,11 +83,13 @@ void ProbationBook::resume(std::span<const verdict::Declaration> declared) {
     Instant until = clock_.now() + std::max<Duration>(MeshTime(kept.until() * 1s) - today, 0s);
     const bool is_forgiven = kept.until() == 0;
     if (doubted_until_ && !is_forgiven) until = std::max(until, *doubted_until_ + kept.length_s() * 1s);
+    const MeshTime offended((kept.offended() > 0 ? kept.offended() : earlier.written() + 1) * 1s);
     penalty_.resume(declaration->segment, {.verdicts = static_cast<int>(kept.verdicts()),
                                            .length = kept.length_s() * 1s,
                                            .until = until,
                                            .lossy_until = kept.is_lossy() ? until : Instant{},
-                                           .declared = kept.declared()});
+                                           .declared = kept.declared(),
+                                           .offended = clock_.now() - std::max<Duration>(today - offended, 0s)});
   }
 }
 
@@ -94,6 +104,7 @@ void ProbationBook::save(std::span<const verdict::Declaration> declared) {
     kept.set_until(clock_.mesh_of(probation.until).time_since_epoch() / 1s);
     kept.set_is_lossy(probation.lossy_until > clock_.now());
     kept.set_declared(probation.declared);
+    if (probation.offended) kept.set_offended(clock_.mesh_of(*probation.offended).time_since_epoch() / 1s + 1);
   }
   const std::string news = book.SerializeAsString();
   if (std::exchange(saved_, news) == news) return;

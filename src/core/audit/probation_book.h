@@ -15,8 +15,9 @@ class ProbationBook {
   void load(const std::map<std::string, std::string>& stored);
   // For a pardon that comes before the first review.
   void forgive(RouterId router);
-  // `tally clear`: what has not offended since `until` is lifted at the next review.
-  void clear(const Route& part, Instant until);
+  // `tally clear`: what has not offended since `until` is lifted at the next review. Call it before each review,
+  // for as long as the order is in force.
+  void clear(const Route& part, Instant until) { cleared_[part] = until; }
   // Once a second, from when the router has caught up: until then its clock may be wrong. Lifts the verdicts that have
   // passed their probation.
   void review();
@@ -24,6 +25,7 @@ class ProbationBook {
  private:
   void begin_again();
   void resume(std::span<const verdict::Declaration> declared);
+  void forgive_by_date(std::span<const verdict::Declaration> declared);
   void sign_longer_ones(std::span<const verdict::Declaration> declared);
   void save(std::span<const verdict::Declaration> declared);
 
@@ -33,7 +35,7 @@ class ProbationBook {
   Penalty& penalty_;
   pb::KeptProbations earlier_;            // until they are resumed
   std::optional<Instant> doubted_until_;  // the book may lack offences until then
-  std::vector<Route> cleared_;            // since the last review
+  std::map<Route, Instant> cleared_;      // since the last review
   std::string saved_;                     // without its date
 };
 

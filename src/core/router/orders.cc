@@ -39,7 +39,8 @@ void Orders::load(const std::map<std::string, std::string>& stored) {
   for (auto at = stored.lower_bound(kOrderKeys); at != stored.end() && at->first.starts_with(kOrderKeys); ++at) {
     pb::Signed envelope;
     const auto order = wire::parse(envelope, as_bytes(at->second)) ? read(envelope) : std::nullopt;
-    if (order && key_of(*order) == at->first && is_signed(*order)) latest_[order->subject] = *order;
+    if (order && key_of(*order) == at->first && is_signed(*order))
+      (latest_[order->subject] = *order).taken = clock_.now();
   }
   tell_avoided();
 }
@@ -63,20 +64,24 @@ void Orders::on_message(RouterId from, const pb::Signed& envelope) {
 std::optional<Orders::Refusal> Orders::take(Order order, RouterId from) {
   if (const auto held = latest_.find(order.subject); held != latest_.end() && rank_of(order) <= rank_of(held->second))
     return rank_of(order) < rank_of(held->second) ? std::optional(Refusal::kReplaced) : std::nullopt;
-  if (order.issued() > clock_.mesh() + kLargestLead && (links_.caught_up() || from == self_.id()))
-    return Refusal::kDatedAhead;
+  if (is_ahead(order) && (links_.caught_up() || from == self_.id())) return Refusal::kDatedAhead;
   if (!is_signed(order)) return Refusal::kBadSignature;
   ledger_.store_aside(key_of(order), order.envelope.SerializeAsString());
+  order.taken = clock_.now();
   const Route subject = order.subject;
   if (!is_long_over(order)) {
     untold_.insert(subject);
-    for (const auto& link : links_.all()) {
-      if (link->neighbor() != from) owed_[link->neighbor()].insert(subject);
-    }
+    pass_on(subject, from);
   }
   latest_[subject] = std::move(order);
   tell_avoided();
   return std::nullopt;
+}
+
+void Orders::pass_on(const Route& subject, RouterId from) {
+  for (const auto& link : links_.all()) {
+    if (link->neighbor() != from) owed_[link->neighbor()].insert(subject);
+  }
 }
 
 void Orders::check_again() {
@@ -97,6 +102,7 @@ void Orders::open(RouterId neighbor) {
 }
 
 void Orders::poll() {
+  if (!latest_.empty() && std::chrono::abs(clock_.mesh() - avoided_as_of_) > 1s) tell_avoided();
   for (auto& [neighbor, subjects] : owed_) {
     const link::Link* link = links_.find(neighbor);
     if (!link || !link->session()) {
@@ -113,12 +119,23 @@ void Orders::poll() {
 }
 
 void Orders::review() {
-  if (latest_.empty() || !links_.caught_up()) return;
-  for (const Route& subject : std::exchange(untold_, {})) listener_.on_order(latest_.at(subject));
+  if (!links_.caught_up()) return;
+  const MeshTime before = std::exchange(reviewed_, clock_.mesh());
+  for (const auto& [subject, order] : latest_) {
+    if (is_ahead(order) || is_long_over(order)) continue;
+    if (untold_.erase(subject) > 0) listener_.on_order(order);
+    // A neighbour whose clock is a little behind may have found it too early. Now none does.
+    const MeshTime safe = order.issued() - kLargestLead / 2;
+    if (before < safe && safe <= reviewed_) pass_on(subject, self_.id());
+  }
+  for (const Order* order : in_force()) {
+    if (order->says.kind() == pb::Order::CLEAR) listener_.on_cleared(order->subject, order->forgives_until(clock_));
+  }
   tell_avoided();
 }
 
 void Orders::tell_avoided() {
+  avoided_as_of_ = clock_.mesh();
   std::vector<Route> subjects;
   for (const Order* order : in_force()) {
     if (order->says.kind() == pb::Order::AVOID) subjects.push_back(order->subject);
@@ -137,7 +154,7 @@ std::vector<pb::Signed> Orders::held() const {
 std::vector<const Orders::Order*> Orders::in_force() const {
   std::vector<const Order*> all;
   for (const auto& [subject, order] : latest_) {
-    if (clock_.mesh() < order.end()) all.push_back(&order);
+    if (order.says.lasts_s() > 0 && !is_ahead(order) && clock_.mesh() < order.end()) all.push_back(&order);
   }
   return all;
 }

@@ -18,9 +18,12 @@ class Orders {
     Route subject;  // a router, or the ends of a link with the lower id first
     pb::Order says;
     pb::Signed envelope;
+    Instant taken;  // by this start
 
     MeshTime issued() const { return MeshTime(says.issued_ms() * 1ms); }
     MeshTime end() const { return issued() + says.lasts_s() * 1s; }
+    // The signer's clock may be ahead, but it signed before the order came here.
+    Instant forgives_until(const Clock& clock) const { return std::min(clock.instant_of(issued()), taken); }
   };
   enum class Refusal { kMalformed, kBadSignature, kDatedAhead, kReplaced, kEnded };
 
@@ -28,6 +31,8 @@ class Orders {
    public:
     // Once for each order that is new here, unless it is long over.
     virtual void on_order(const Order& order) = 0;
+    // At every review, for each `clear` in force. So no restart can come between the order and its effect.
+    virtual void on_cleared(const Route& subject, Instant until) = 0;
     virtual void on_avoided(std::vector<Route> subjects) = 0;
 
    protected:
@@ -45,9 +50,9 @@ class Orders {
   void check_again();
   void open(RouterId neighbor);
   void on_message(RouterId from, const pb::Signed& envelope);
-  // Sends what is owed.
+  // Sends what is owed, and follows a step of the clock.
   void poll();
-  // Once a second, after the penalty's review. Tells the listener what has begun and ended.
+  // Once a second, before the penalty's review. Tells the listener what has begun and ended.
   void review();
 
   std::vector<const Order*> in_force() const;
@@ -59,7 +64,12 @@ class Orders {
  private:
   static std::optional<Order> read(const pb::Signed& envelope);
   bool is_signed(const Order& order) const;
-  bool is_long_over(const Order& order) const { return clock_.mesh() >= order.issued() + kLongestLife; }
+  // A router that is starting does not know the time.
+  bool is_long_over(const Order& order) const {
+    return links_.caught_up() && clock_.mesh() >= order.issued() + kLongestLife;
+  }
+  bool is_ahead(const Order& order) const { return order.issued() > clock_.mesh() + kLargestLead; }
+  void pass_on(const Route& subject, RouterId from);
   std::optional<Refusal> take(Order order, RouterId from);
   void tell_avoided();
 
@@ -71,6 +81,8 @@ class Orders {
   Listener& listener_;
   std::map<Route, Order> latest_;
   std::set<Route> untold_;
+  MeshTime avoided_as_of_ = clock_.mesh();
+  MeshTime reviewed_ = clock_.mesh();
   std::map<RouterId, std::set<Route>> owed_;  // by neighbour; none is empty
 };
 

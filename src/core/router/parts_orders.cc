@@ -25,14 +25,17 @@ std::string Router::submit_order(const pb::Signed& order) {
   return refusal ? kWhy[static_cast<size_t>(*refusal)] : "";
 }
 
-// A clear forgives only what came before it was signed, so a router that holds one back gains nothing. Nor does it
-// settle any account: what is yet to be judged still will be.
+// Doubts have no date, so only a clear that is new here ends them.
 void Router::Parts::on_order(const Orders::Order& order) {
   journal.order(order.says);
-  if (order.says.kind() != pb::Order::CLEAR || clock.mesh() >= order.end()) return;
-  const Instant issued = clock.instant_of(order.issued());
-  auditor.probations.clear(order.subject, issued);
-  steering.forgive(order.subject, issued);
+  if (order.says.kind() == pb::Order::CLEAR && clock.mesh() < order.end()) steering.end_doubts(order.subject);
+}
+
+// A clear forgives only what came before it was signed, so a router that holds one back gains nothing. Nor does it
+// settle any account: what is yet to be judged still will be.
+void Router::Parts::on_cleared(const Route& subject, Instant until) {
+  auditor.probations.clear(subject, until);
+  steering.forgive(subject, until);
 }
 
 }  // namespace tallymesh
