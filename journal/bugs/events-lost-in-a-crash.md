@@ -1,13 +1,10 @@
-# events-lost-in-a-crash: with `batch_ms`, the event log lacked a verdict that the router had passed on
+# events-lost-in-a-crash: the event log can lack a verdict that the router has passed on
 
-**State:** fixed.
+**State:** open, attempt failed.
+**Known issue:** A router that is killed just as it passes a verdict on, above all with `batch_ms`, can leave no word of that in its events file, though its ledger has the verdict.
 
 **How it showed.** A tester killed a router as soon as its neighbour had an accusation from it.
 
-**Cause.** Events were handed to their writer only at the end of a turn, and blame is passed on between two turns.
+**Cause.** Events are written by a thread of their own, so that a slow disk stops no packet. With `batch_ms` they are handed to it only at the end of a turn, and blame is passed on between two turns.
 
-**Fix.** They are handed over when the disk confirms, and before anything is relayed, as they are without `batch_ms`.
-
-**Test.** `tests/e2e/test_relayed_events.py` holds the router's loop for good as the record leaves. It fails with the programs of a01601c2.
-
-**Cost.** The writer wakes once more for a commit that has events.
+**Tried.** [A patch](events-lost-in-a-crash.patch) hands them over before anything is relayed. On a loaded machine the tester's case still showed, as nothing waits for the writer. A wait would put the events file's disk into the path of blame at every hop.

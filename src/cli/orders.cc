@@ -33,8 +33,11 @@ std::string effect_of(const pb::Order& order) {
                        subject);
   }
   if (order.lasts_s() == 0) return fmt::format("No order keeps traffic off {} any longer.", subject);
+  // A file has been running since it was signed.
+  const int64_t age_s = (MeshTime::clock::now() - MeshTime(order.issued_ms() * 1ms)) / 1s;
+  const auto left_s = static_cast<uint32_t>(order.lasts_s() - std::clamp<int64_t>(age_s, 0, order.lasts_s()));
   return fmt::format("For {}, traffic crosses {} only where there is no other way. To undo: tally avoid {} --undo",
-                     duration_text(order.lasts_s()), subject, fmt::join(order.names(), " "));
+                     duration_text(left_s), subject, fmt::join(order.names(), " "));
 }
 
 // By the routers' own word: it is only a reminder.

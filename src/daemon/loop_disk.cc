@@ -9,7 +9,6 @@ void Daemon::Loop::store(uint64_t ticket, const std::string& key, const std::str
 void Daemon::Loop::on_stored(uint64_t ticket) {
   store_failing_ = false;
   router_->on_stored(now_, stored_ticket_ = ticket);
-  events_->hand_over();  // before a record leaves
   for (; !awaiting_disk_.empty() && awaiting_disk_.front().first <= ticket; awaiting_disk_.pop_front()) {
     awaiting_disk_.front().second(Json::object());
   }

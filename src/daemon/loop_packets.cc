@@ -149,7 +149,6 @@ void Daemon::Loop::forward() {
 
 void Daemon::Loop::relay() {
   if (const uint64_t ticket = store_->stored_ticket(); ticket > stored_ticket_) router_->on_stored(now_, ticket);
-  events_->hand_over();  // before a record leaves, or a crash could leave no word of it
   router_->relay(now_);
   report_sealed();
   socket_.flush();

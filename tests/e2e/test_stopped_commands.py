@@ -28,7 +28,9 @@ class Stoppable(Line):
         super().__init__(folder)
         self.home = folder / "a"
         self.certify("abc")
-        subprocess.run(["cc", "-shared", "-fPIC", "-o", folder / "disk.so", ROOT / "tests/e2e/stopping_disk.c"], check=True)
+        subprocess.run(
+            ["cc", "-shared", "-fPIC", "-o", folder / "disk.so", ROOT / "tests/e2e/stopping_disk.c"], check=True
+        )
         for file, words in {"avoid": "avoid c", "undo": "avoid c --undo", "clear": "clear b"}.items():
             tally(*words.split(), "--keys", self.keys, "--out", folder / file)
         tally("keygen", "--replace", "c", "--out", self.keys)
@@ -90,7 +92,12 @@ LASTING = [
     Case("drain", "drain --keep", lambda facts: facts["drained"]),
     Case("drain", "drain --undo", lambda facts: not facts["drained"], after="drain --keep"),
     Case("drain", "drain --link b", lambda facts: facts["neighbors"][0]["drained_here"]),
-    Case("drain", "drain --link b --undo", lambda facts: not facts["neighbors"][0]["drained_here"], after="drain --link b"),
+    Case(
+        "drain",
+        "drain --link b --undo",
+        lambda facts: not facts["neighbors"][0]["drained_here"],
+        after="drain --link b",
+    ),
     Case("order", "order avoid", lambda facts: is_ordered(facts, "c")),
     Case("order", "order undo", lambda facts: not is_ordered(facts, "c"), after="order avoid"),
     Case("order", "order clear", lambda facts: is_ordered(facts, "b")),
@@ -114,7 +121,9 @@ def test_every_command_that_changes_a_router_has_a_case() -> None:
 
 @pytest.mark.parametrize("fault", ["kill", "power", "full"])
 @pytest.mark.parametrize("case", LASTING, ids=lambda case: case.words)
-def test_what_was_confirmed_is_in_force_wherever_a_command_is_stopped(router: Stoppable, case: Case, fault: str) -> None:
+def test_what_was_confirmed_is_in_force_wherever_a_command_is_stopped(
+    router: Stoppable, case: Case, fault: str
+) -> None:
     for write in itertools.count(1):
         router.begin(case.after)
         assert not case.is_in_force(router.facts())
@@ -157,9 +166,19 @@ def test_two_commands_at_once_are_both_in_force_after_a_loss_of_power(router: St
 
 
 def test_a_router_that_boots_sixty_days_ahead_acts_on_an_order_that_it_has_missed(tmp_path: Path) -> None:
-    subprocess.run(["cc", "-shared", "-fPIC", "-o", tmp_path / "shim.so", ROOT / "testbed/promises/promises/shim.c"], check=True)
+    subprocess.run(
+        ["cc", "-shared", "-fPIC", "-o", tmp_path / "shim.so", ROOT / "testbed/promises/promises/shim.c"], check=True
+    )
     with contextlib.closing(SmallMesh(tmp_path)) as mesh:
         mesh.kill("b")
         tally("clear", "b", "c", "--keys", mesh.keys, *mesh.sockets("a"))
         mesh.start("b", "env", f"LD_PRELOAD={tmp_path}/shim.so", f"SHIM_CLOCK_S={60 * 86400}")
         wait_until(lambda: any(one["event"] == "ordered" for one in ask(mesh.socket("b"), "events")["events"]))
+
+
+def test_an_order_from_a_file_is_said_to_last_for_what_is_left_of_it(router: Stoppable) -> None:
+    tally("avoid", "b", "--for", "50s", "--keys", router.keys, "--out", router.folder / "short")
+    router.begin()
+    wait_until(lambda: router.status("a")["uptime_s"] > 1)
+    said = subprocess.check_output([BIN / "tally", "order", router.folder / "short", *router.sockets("a")], text=True)
+    assert re.search(r"For [1-4]?\d s", said)

@@ -273,6 +273,19 @@ TEST(AnOrderToClear, GoesByItsDateWhateverDiskTheAuthorsComeBackWith) {
   }
 }
 
+TEST(AnOrderToClear, IsCarriedOutThoughAnotherOrderFollowsAtOnce) {
+  for (const std::string away :
+       {"", ", {at_s: 39, crash: [x, c], for_s: 3}", ", {at_s: 40.2, crash: [x, c], for_s: 0.5}"}) {
+    OrderedMesh mesh(kThreeQuickCuts + away);
+    mesh.run.run_until(40s);
+    ASSERT_TRUE(mesh.is_unstable());
+    ASSERT_EQ(mesh.run.router("b")->submit_order(mesh.clear({"x", "c"})), "");
+    ASSERT_EQ(mesh.hand("b", mesh.sign(mesh.order(pb::Order::AVOID, {"x", "c"}, 0s, 10ms))), "");
+    mesh.wait(35s);
+    EXPECT_FALSE(mesh.is_unstable()) << away;
+  }
+}
+
 TEST(AnOrderToClear, LetsNoDropperStay) {
   OrderedMesh mesh("{at_s: 6, attack: {routers: [x], action: drop, rate: 0.1, cover: wire}}");
   mesh.run.run_until(80s);

@@ -6,6 +6,7 @@ namespace tallymesh {
 namespace {
 
 const std::string kOrderKeys = std::string(verdict::Ledger::kAsideKeys) + "order/";
+const std::string kOfTheClear = "/clear";  // ends the key of one that a later order has followed
 
 std::string key_of(const Orders::Order& order) {
   return fmt::format("{}{}", kOrderKeys, fmt::join(order.says.routers(), "-"));
@@ -34,13 +35,28 @@ bool Orders::is_signed(const Order& order) const {
   return wire::open<pb::Order>(order.envelope, self_.operator_key).has_value();
 }
 
+bool Orders::is_replaced(const Order& order) const {
+  return std::ranges::any_of(std::array{pb::Order::AVOID, pb::Order::CLEAR}, [&](pb::Order::Kind kind) {
+    const auto held = latest_.find({order.subject, kind});
+    return held != latest_.end() && rank_of(order) < rank_of(held->second);
+  });
+}
+
+bool Orders::is_of_use(const Order& order) const {
+  return !is_long_over(order) && (order.says.kind() == pb::Order::CLEAR || !is_replaced(order));
+}
+
+bool Orders::is_in_its_time(const Order& order) const {
+  return order.says.lasts_s() > 0 && !is_ahead(order) && clock_.mesh() < order.end();
+}
+
 // Neighbours supply again what is damaged.
 void Orders::load(const std::map<std::string, std::string>& stored) {
   for (auto at = stored.lower_bound(kOrderKeys); at != stored.end() && at->first.starts_with(kOrderKeys); ++at) {
     pb::Signed envelope;
     const auto order = wire::parse(envelope, as_bytes(at->second)) ? read(envelope) : std::nullopt;
-    if (order && key_of(*order) == at->first && is_signed(*order))
-      (latest_[order->subject] = *order).taken = clock_.now();
+    if (!order || !at->first.starts_with(key_of(*order)) || !is_signed(*order)) continue;
+    latest_.try_emplace(place_of(*order), *order).first->second.taken = clock_.now();  // the later one comes first
   }
   tell_avoided();
 }
@@ -62,25 +78,30 @@ void Orders::on_message(RouterId from, const pb::Signed& envelope) {
 
 // One that is dated ahead would outrank all that the operator signs until then. A router that is starting cannot tell.
 std::optional<Orders::Refusal> Orders::take(Order order, RouterId from) {
-  if (const auto held = latest_.find(order.subject); held != latest_.end() && rank_of(order) <= rank_of(held->second))
+  const bool is_older = is_replaced(order);
+  if (is_older && (from == self_.id() || order.says.kind() != pb::Order::CLEAR)) return Refusal::kReplaced;
+  const Place place = place_of(order);
+  if (const auto held = latest_.find(place); held != latest_.end() && rank_of(order) <= rank_of(held->second))
     return rank_of(order) < rank_of(held->second) ? std::optional(Refusal::kReplaced) : std::nullopt;
   if (is_ahead(order) && (links_.caught_up() || from == self_.id())) return Refusal::kDatedAhead;
   if (!is_signed(order)) return Refusal::kBadSignature;
-  ledger_.store_aside(key_of(order), order.envelope.SerializeAsString());
+  const auto clear = latest_.find({order.subject, pb::Order::CLEAR});
+  if (clear != latest_.end() && clear->first != place)
+    ledger_.store_aside(key_of(order) + kOfTheClear, clear->second.envelope.SerializeAsString());
+  ledger_.store_aside(key_of(order) + (is_older ? kOfTheClear : ""), order.envelope.SerializeAsString());
   order.taken = clock_.now();
-  const Route subject = order.subject;
   if (!is_long_over(order)) {
-    untold_.insert(subject);
-    pass_on(subject, from);
+    untold_.insert(place);
+    pass_on(order, from);
   }
-  latest_[subject] = std::move(order);
+  latest_[place] = std::move(order);
   tell_avoided();
   return std::nullopt;
 }
 
-void Orders::pass_on(const Route& subject, RouterId from) {
+void Orders::pass_on(const Order& order, RouterId from) {
   for (const auto& link : links_.all()) {
-    if (link->neighbor() != from) owed_[link->neighbor()].insert(subject);
+    if (link->neighbor() != from) owed_[link->neighbor()].insert(place_of(order));
   }
 }
 
@@ -96,8 +117,8 @@ void Orders::check_again() {
 
 // Those that have ended too, for as long as one that they replaced could still be in force.
 void Orders::open(RouterId neighbor) {
-  for (const auto& [subject, order] : latest_) {
-    if (!is_long_over(order)) owed_[neighbor].insert(subject);
+  for (const auto& [place, order] : latest_) {
+    if (is_of_use(order)) owed_[neighbor].insert(place);
   }
 }
 
@@ -121,16 +142,18 @@ void Orders::poll() {
 void Orders::review() {
   if (!links_.caught_up()) return;
   const MeshTime before = std::exchange(reviewed_, clock_.mesh());
-  for (const auto& [subject, order] : latest_) {
-    if (is_ahead(order) || is_long_over(order)) continue;
-    if (untold_.erase(subject) > 0) listener_.on_order(order);
+  std::vector<const Order*> news;
+  for (const auto& [place, order] : latest_) {
+    if (is_ahead(order) || !is_of_use(order)) continue;
+    if (untold_.erase(place) > 0) news.push_back(&order);
     // A neighbour whose clock is a little behind may have found it too early. Now none does.
     const MeshTime safe = order.issued() - kLargestLead / 2;
-    if (before < safe && safe <= reviewed_) pass_on(subject, self_.id());
+    if (before < safe && safe <= reviewed_) pass_on(order, self_.id());
+    if (order.says.kind() == pb::Order::CLEAR && is_in_its_time(order))
+      listener_.on_cleared(order.subject, order.forgives_until(clock_));
   }
-  for (const Order* order : in_force()) {
-    if (order->says.kind() == pb::Order::CLEAR) listener_.on_cleared(order->subject, order->forgives_until(clock_));
-  }
+  std::ranges::stable_sort(news, {}, &Order::issued);
+  for (const Order* order : news) listener_.on_order(*order);
   tell_avoided();
 }
 
@@ -153,8 +176,8 @@ std::vector<pb::Signed> Orders::held() const {
 
 std::vector<const Orders::Order*> Orders::in_force() const {
   std::vector<const Order*> all;
-  for (const auto& [subject, order] : latest_) {
-    if (order.says.lasts_s() > 0 && !is_ahead(order) && clock_.mesh() < order.end()) all.push_back(&order);
+  for (const auto& [place, order] : latest_) {
+    if (is_in_its_time(order) && !is_replaced(order)) all.push_back(&order);
   }
   return all;
 }

@@ -4,7 +4,7 @@
 // own verdicts without blame in the usual way, so it cannot touch blame, which has no author.
 //
 // Of the orders about one router or link only the latest counts. It stays on the disk after its end, so that no older
-// one can be played again.
+// one can be played again. But a later `avoid` takes back no `clear`, so the latest of each kind is kept.
 #pragma once
 
 #include "link/links.h"
@@ -62,6 +62,9 @@ class Orders {
   static constexpr Duration kLargestLead = 1min;  // of the operator's clock over the mesh's
 
  private:
+  using Place = std::pair<Route, pb::Order::Kind>;
+
+  static Place place_of(const Order& order) { return {order.subject, order.says.kind()}; }
   static std::optional<Order> read(const pb::Signed& envelope);
   bool is_signed(const Order& order) const;
   // A router that is starting does not know the time.
@@ -69,7 +72,10 @@ class Orders {
     return links_.caught_up() && clock_.mesh() >= order.issued() + kLongestLife;
   }
   bool is_ahead(const Order& order) const { return order.issued() > clock_.mesh() + kLargestLead; }
-  void pass_on(const Route& subject, RouterId from);
+  bool is_replaced(const Order& order) const;
+  bool is_of_use(const Order& order) const;
+  bool is_in_its_time(const Order& order) const;
+  void pass_on(const Order& order, RouterId from);
   std::optional<Refusal> take(Order order, RouterId from);
   void tell_avoided();
 
@@ -79,11 +85,11 @@ class Orders {
   link::Links& links_;
   verdict::Ledger& ledger_;
   Listener& listener_;
-  std::map<Route, Order> latest_;
-  std::set<Route> untold_;
+  std::map<Place, Order> latest_;
+  std::set<Place> untold_;
   MeshTime avoided_as_of_ = clock_.mesh();
   MeshTime reviewed_ = clock_.mesh();
-  std::map<RouterId, std::set<Route>> owed_;  // by neighbour; none is empty
+  std::map<RouterId, std::set<Place>> owed_;  // by neighbour; none is empty
 };
 
 }  // namespace tallymesh
