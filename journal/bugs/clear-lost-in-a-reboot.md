@@ -6,7 +6,7 @@
 
 **Cause.** "No offence" was the zero of the monotonic clock, which is the host's boot. That came after the order.
 
-**Fix.** A figure that has never grown dates no offence, and a probation's last offence is optional.
+**Fix.** A figure that has never grown dates no offence, and a probation's last offence is optional. And the link's other end dates the failure by when it happened, not by when it was scored.
 
 **Test.** `APenalty.IsForgivenByAnOrderFromBeforeTheHostsBoot`.
 

@@ -1,6 +1,6 @@
 # events-lost-in-a-crash: the event log can lack a verdict that the router has passed on
 
-**State:** open, attempt failed.
+**State:** tried and failed.
 **Known issue:** A router that is killed just as it passes a verdict on, above all with `batch_ms`, can leave no word of that in its events file, though its ledger has the verdict.
 
 **How it showed.** A tester killed a router as soon as its neighbour had an accusation from it.

@@ -26,8 +26,8 @@ void Penalty::Figure::add(Instant now, double amount) {
 }
 
 bool Penalty::Account::has_offended_after(Instant when) const {
-  const auto has_grown = [&](const Figure& figure) { return figure.value > 0 && figure.updated > when; };
-  return has_grown(strikes) || has_grown(failures) || probation.offended > when;
+  return (strikes.value > 0 && strikes.updated > when) || (failures.value > 0 && failures.last_offence > when) ||
+         probation.offended > when;
 }
 
 std::optional<Offence> Penalty::Account::score(Offence offence, Instant when, Instant now) {
@@ -80,7 +80,13 @@ bool Penalty::is_fit_to_judge(Instant when, Shown shown) const {
 void Penalty::report(const Route& subject, Offence offence, Instant when, Shown shown) {
   if (!is_fit_to_judge(when, shown)) return;
   Account& account = account_of(subject);
-  if (const auto decisive = account.score(offence, when, clock_.now())) give_verdict(subject, account, *decisive);
+  const auto decisive = account.score(offence, when, clock_.now());
+  if (!decisive) return;
+  // A failure is reported after a wait. Of a loss `when` is only the start, and it may have gone on until now.
+  const Weight weight = sanction_for(offence).weight;
+  const Instant last = weight == Weight::kEpisode || weight == Weight::kCut ? when : clock_.now();
+  account.probation.offended = std::max(account.probation.offended.value_or(last), last);
+  give_verdict(subject, account, *decisive);
 }
 
 void Penalty::give_verdict(const Route& subject, Account& account, Offence offence) {
@@ -91,7 +97,6 @@ void Penalty::give_verdict(const Route& subject, Account& account, Offence offen
   } else if (now >= account.probation.until) {
     account.only_overdrawn_since = now;
   }
-  account.probation.offended = now;
   begin(account.probation, sanction.probation, now);
   if (sanction.verdict == Verdict::kLossy) account.probation.lossy_until = account.probation.until;
   declare_(subject, sanction.verdict, sanction.reason);
