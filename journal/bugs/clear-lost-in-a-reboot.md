@@ -6,8 +6,8 @@
 
 **Cause.** "No offence" was the zero of the monotonic clock, which is the host's boot. That came after the order.
 
-**Fix.** A figure that has never grown dates no offence, and a probation's last offence is optional. And the link's other end dates the failure by when it happened, not by when it was scored.
+**Fix.** A figure that has never grown dates no offence, and a probation's last offence is optional. And the link's other end may notice the author's stop only after the order was signed, so a failure counts as a second older than its notice.
 
 **Test.** `APenalty.IsForgivenByAnOrderFromBeforeTheHostsBoot`.
 
-**Cost.** None.
+**Cost.** A `clear` also forgives a link's failure in the second after its signing.

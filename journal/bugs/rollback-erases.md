@@ -6,7 +6,7 @@
 
 **Cause.** The ledger took every entry that it did not know for a damaged record.
 
-**Fix.** An entry that is no record, under a key of no known kind, is left alone. Its checksum says whether it is damaged.
+**Fix.** An entry that is no record, under a key of no known kind, is left alone. The first start that meets it raises the alarm of damage and catches up, unless its key begins with `aside/`.
 
 **Release 0.1.0 itself.** 0.1.0 reads every row of `entries`, and erases those that it does not know. No later program can change that. Later entries could hide in a second table, but 0.1.0 copies only the first when it rebuilds a file, and the stores of a01601c2 already have them in the first.
 

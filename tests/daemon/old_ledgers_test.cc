@@ -59,7 +59,7 @@ TEST(ALedgerOfALaterVersion, KeepsTheEntriesThatThisOneDoesNotKnow) {
   Counters counters;
   Disk disk;
   Ledger ledger(self, clock, counters, disk);
-  EXPECT_EQ(ledger.load(entries), 0);
+  EXPECT_EQ(ledger.load(entries), 2);
   EXPECT_THAT(disk.erased, testing::IsEmpty());
 }
 

@@ -9,6 +9,9 @@ using verdict::Verdict;
 
 namespace {
 
+// A link's failure is noticed only after its dead time, so an order that was signed in between covers it.
+constexpr Duration kFailureUnnoticed = 1s;
+
 // An offence during a probation begins it again. Only one after it is a relapse.
 void begin(Probation& probation, Duration first, Instant from) {
   probation.verdicts += probation.verdicts == 0 || from >= probation.until;
@@ -26,8 +29,8 @@ void Penalty::Figure::add(Instant now, double amount) {
 }
 
 bool Penalty::Account::has_offended_after(Instant when) const {
-  return (strikes.value > 0 && strikes.updated > when) || (failures.value > 0 && failures.last_offence > when) ||
-         probation.offended > when;
+  return (strikes.value > 0 && strikes.updated > when) ||
+         (failures.value > 0 && failures.last_offence > when + kFailureUnnoticed) || probation.offended > when;
 }
 
 std::optional<Offence> Penalty::Account::score(Offence offence, Instant when, Instant now) {
@@ -82,9 +85,9 @@ void Penalty::report(const Route& subject, Offence offence, Instant when, Shown 
   Account& account = account_of(subject);
   const auto decisive = account.score(offence, when, clock_.now());
   if (!decisive) return;
-  // A failure is reported after a wait. Of a loss `when` is only the start, and it may have gone on until now.
+  // Of a loss `when` is only the start, and it may have gone on until now.
   const Weight weight = sanction_for(offence).weight;
-  const Instant last = weight == Weight::kEpisode || weight == Weight::kCut ? when : clock_.now();
+  const Instant last = weight == Weight::kEpisode || weight == Weight::kCut ? when - kFailureUnnoticed : clock_.now();
   account.probation.offended = std::max(account.probation.offended.value_or(last), last);
   give_verdict(subject, account, *decisive);
 }
