@@ -6,6 +6,7 @@ ROOT = Path(__file__).parents[2]
 PAGES = {page.stem: page.read_text() for page in (ROOT / "journal/bugs").glob("*.md") if page.stem != "README"}
 REMAINDERS = {"impossible": "is impossible", "tried and failed": "was tried and failed", "not reached": "was not reached"}
 OPEN_STATES = {*REMAINDERS, *(f"partly fixed; the rest {how}" for how in REMAINDERS.values())}
+TOO_LARGE_FOR_THE_SUITE = {"continent-loses"}  # it takes some 600 cores to show
 
 
 def marked():
@@ -13,6 +14,7 @@ def marked():
     bugs = {bug for path in sources for bug in re.findall(r'known_bug\(\s*"([\w-]+)"', path.read_text())}
     bugs |= {script.name for script in (ROOT / "tests/finds").glob("*/*") if script.is_file() and not script.suffix}
     lines = (ROOT / "tests/sim/expected-failures.txt").read_text().splitlines()
+    bugs |= TOO_LARGE_FOR_THE_SUITE
     return bugs | {line.split()[1] for line in lines if line and not line.startswith("#")}
 
 
