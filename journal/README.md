@@ -118,7 +118,7 @@ written, so they name mechanisms and files that are gone.
 | [random-simulation.md](random-simulation.md) | Random scenarios and planted bugs | Stands. Fresh seeds in the test suite were replaced by [test-bed](test-bed.md) |
 | [seeds.md](seeds.md) | Tests that count failures over many seeds, and a random stream for each part | Stands |
 | [fuzzing.md](fuzzing.md) | Hostile bytes from a peer that holds a real key | Stands |
-| [flaky-tests.md](flaky-tests.md) | Tracing the tests and promises that failed now and then | Three causes found, and four not |
+| [flaky-tests.md](flaky-tests.md) | Tracing the tests and promises that failed now and then | Three causes found, one likely, and three not |
 | [gate.md](gate.md) | Making `scripts/test` fast: unity builds, one graph of jobs, linters | Stands. The aims of 15 and 5 minutes are missed |
 | [simulator.md](simulator.md) | A scenario in virtual time | Stands. Links are now sized as in [queue](queue.md) |
 | [simulator-at-scale.md](simulator-at-scale.md) | 10,000 routers in one process, and a price for their CPU | Stands |
