@@ -13,3 +13,5 @@ The stream went through q1 again until they were closed, at 195.01.
 **Test.** `AStreamThatHasLeftALinkWhichDropsLargeDatagrams.DoesNotGoBackWhenTheRouterBehindItLosesItsLastLink`, in the simulator. It loses 0.3% without the fix, and nothing with it.
 
 **Cost.** `tally show neighbors` calls that link drained meanwhile. One more advertisement when the doubt ends.
+
+**A fix that waits.** [This patch](last-link-opens-the-holes.patch) passed `test_core` and the related hostile tests. The rest of the suite has not run with it, and no tester has tried it. With it, such a link shows as drained.
