@@ -85,13 +85,18 @@ TEST(AClockThatIsShownALittleOff, DragsItsNeighboursOnlyALittleAndTheMeshNotAtAl
   EXPECT_EQ(outcome.failures_of_correct_links(), 0);
 }
 
+scenario::Scenario without_ntp(const Arena& arena) {
+  scenario::Scenario scenario = arena.scenario();
+  scenario.protocol.requires_ntp = false;
+  return scenario;
+}
+
 TEST(ARouterWhoseClockIsStepped, IsCatchingUpUntilItHasLevelledAgain) {
   const std::string rest = "[m0, m1, m2, m3, m4, m5, n0, n1, n2, n3, n4, n5, n6, s0, s1, s2, s3, s4, s5, s6]";
-  sim::Simulation run(Arena{.victim_pps = 1,
-                            .background_pps = 0,
-                            .events = {"{at_s: 5, clock_step: {routers: " + rest + ", by_ms: 60000}}",
-                                       "{at_s: 5, crash: " + rest + ", for_s: 1}"}}
-                          .scenario());
+  sim::Simulation run(without_ntp({.victim_pps = 1,
+                                   .background_pps = 0,
+                                   .events = {"{at_s: 5, clock_step: {routers: " + rest + ", by_ms: 60000}}",
+                                              "{at_s: 5, crash: " + rest + ", for_s: 1}"}}));
   const auto status = [&] { return run.router("m6")->status(Router::Detail::kBrief); };
   run.run_until(4s);
   for (const double before = status().mesh_time(); status().mesh_time() < before + 60;) {
@@ -107,11 +112,12 @@ TEST(ARouterWhoseClockIsStepped, IsCatchingUpUntilItHasLevelledAgain) {
 // up to six links away.
 TEST(AMeshThatGoesBackInTime, SealsNoEpochAgainThatOneRouterRemembers) {
   const std::string rest = "[m0, m1, m2, m3, m4, m5, n0, n1, n2, n3, n4, n5, n6, s0, s1, s2, s3, s4, s5, s6]";
-  const Outcome outcome(Arena{
-      .duration_s = 45,
-      .background_pps = 0,
-      .events = {"{at_s: 20, clock_step: {routers: " + rest + ", by_ms: -15000}}",
-                 "{at_s: 20, crash: " + rest + ", for_s: 1, disk: empty}", "{at_s: 20, pause: [m6], for_s: 2.5}"}});
+  sim::Simulation run(without_ntp(
+      {.duration_s = 45,
+       .background_pps = 0,
+       .events = {"{at_s: 20, clock_step: {routers: " + rest + ", by_ms: -15000}}",
+                  "{at_s: 20, crash: " + rest + ", for_s: 1, disk: empty}", "{at_s: 20, pause: [m6], for_s: 2.5}"}}));
+  const Outcome outcome(run.finish());
   ASSERT_THAT(outcome.events("stalled"),
               testing::Contains(testing::ResultOf([](const scenario::EventRow& row) { return row.event.detail(); },
                                                   testing::HasSubstr("stepped by -15"))));

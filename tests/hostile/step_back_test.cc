@@ -75,6 +75,7 @@ TEST(AMeshWhoseClocksWentBackToBeforeItsFirstEpoch, StillEndsAProbationAndBlames
   scenario::Scenario scenario = load("clock-step-back");
   scenario.duration = 700s;
   std::ranges::find(scenario.events, scenario::Event::Kind::kClockStep, &scenario::Event::kind)->step = -1h;
+  scenario.protocol.requires_ntp = false;
   const Outcome outcome = play(scenario);
   EXPECT_THAT(outcome.verdicts(), testing::ElementsAre("unstable:b:c"));
   EXPECT_EQ(outcome.events("readmitted").size(), 5);
@@ -82,12 +83,12 @@ TEST(AMeshWhoseClocksWentBackToBeforeItsFirstEpoch, StillEndsAProbationAndBlames
 
 // The only disk that knows better is outvoted.
 TEST(AMeshThatGoesBackWithMostOfItsDisksEmpty, GoesOnSealing) {
-  const Outcome outcome = play(triangle_with_a_tail(170, R"(
+  scenario::Scenario scenario = triangle_with_a_tail(170, R"(
     {at_s: 110, clock_step: {routers: [a, b, c], by_ms: -100000}},
     {at_s: 110, crash: [a, b, c], for_s: 1, disk: empty},
-    {at_s: 110, crash: [tail], for_s: 2.5})"),
-                               kAgreement);
-  EXPECT_GT(outcome.epochs_sealed_since(140), 0);
+    {at_s: 110, crash: [tail], for_s: 2.5})");
+  scenario.protocol.requires_ntp = false;
+  EXPECT_GT(play(scenario, kAgreement).epochs_sealed_since(140), 0);
 }
 
 // It shows every attestation that it has seen, old and new, and says that all beyond them is spent too.

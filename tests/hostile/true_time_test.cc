@@ -110,6 +110,18 @@ TEST(TheOnlyRouterThatKnowsTheTime, IsNotMovedByThoseThatGuess) {
   known_bug("few-know-the-time", [&] { EXPECT_EQ(on_time, kCoreAndEdges); });
 }
 
+// Only a has run on, and it gives the others its history.
+TEST(AMeshWhoseTimeIsAGuess, SealsNothingUntilItIsResumed) {
+  NineClocks mesh({NineClocks::reboot("pqrbcdez", 10, 30, 200, 3), "{at_s: 10, partition: [a], for_s: 6}"});
+  const auto is_sealing = [](const pb::Status& one) { return std::abs(one.mesh_time() - one.sealed_epoch()) < 6; };
+  mesh.run.run_until(45s);
+  EXPECT_EQ(mesh.routers_that(is_sealing), "");
+  EXPECT_EQ(mesh.run.router("q")->resume(false), "");
+  mesh.run.run_until(55s);
+  EXPECT_EQ(mesh.routers_that(is_sealing), kCoreAndEdges);
+  EXPECT_EQ(mesh.routers_that_said("no synchronised clock bears out"), "abcdepqrz");
+}
+
 TEST(AnIngressThatBootsDaysAheadBehindACut, StillKnowsWhoWasHurt) {
   Sketch map;
   map.line({"i", "a", "b", "x", "c", "z"}).line({"a", "d", "e", "z"}, "cost: 20, delay_ms: 2");

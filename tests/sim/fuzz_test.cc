@@ -45,12 +45,9 @@ TEST_P(Batch, OfTheScenariosThatEverFailedNowHolds) {
 
 INSTANTIATE_TEST_SUITE_P(Fuzz, Batch, testing::Range(size_t{0}, kBatches));
 
-// Its routers seal epochs twice, and only by chance alike. To excuse that must not excuse the bug that it was kept for.
 TEST(Fuzz, AVerdictStoredBeyondTheHorizonSplitsNoEpochBetweenRouters) {
   const Trial trial = try_scenario(scenario::load_scenario(kFolder / "regressions/stored-beyond-the-horizon.yaml"));
-  EXPECT_THAT(trial.violations, testing::Each(testing::HasSubstr(", and differently at ")));
-  if (trial.violations.empty()) return;
-  known_bug("seals-twice-by-default", [&] { EXPECT_THAT(trial.violations, testing::IsEmpty()); });
+  EXPECT_THAT(trial.violations, testing::IsEmpty());
 }
 
 TEST(Fuzz, RandomScenariosGiveTheSameRecordsTwice) {

@@ -33,6 +33,9 @@ class History {
         refusals_(self, clock, links, ledger, ledger_sync, flooding, topology) {}
 
   void set_requires_ntp(bool requires_ntp) { requires_ntp_ = requires_ntp; }
+  bool requires_ntp() const { return requires_ntp_; }
+  // The operator has resumed it since the last poll.
+  bool is_just_resumed() const { return owes_resume_; }
   // After the ledger's.
   void load(const std::map<std::string, std::string>& stored);
   void open(RouterId neighbor) { refusals_.open(neighbor); }

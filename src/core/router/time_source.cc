@@ -14,7 +14,16 @@ constexpr Epoch kSpeakUpBefore = 10;
 constexpr Epoch kCountHostsAt = kTimeRound - limits::kDelta - 1;
 static_assert(kSpeakUpBefore + limits::kDelta < kCountHostsAt);
 
+constexpr Duration kSpentInAdvance = 2 * limits::kPulsePeriod * 1s;  // by the disk, at most
+
 }  // namespace
+
+// A host's clock by which it has sealed since the host booted is as good as before the restart.
+void TimeSource::on_start(const Ranges& spent) {
+  const MeshTime booted = clock_.mesh_of(Instant());
+  for (const auto& range : spent)
+    is_checked_ |= MeshTime(static_cast<int64_t>(range.to) * 1s) > booted + kSpentInAdvance;
+}
 
 void TimeSource::poll(bool is_sealing) {
   if (!is_sealing) kept_from_ = std::max(kept_from_, clock_.now() + limits::kDelta * 1s);
@@ -78,7 +87,33 @@ std::optional<Duration> TimeSource::take_step() {
   return -clock_.adjusted();
 }
 
+bool TimeSource::finds_support() {
+  const auto knows = [&](RouterId router) {
+    return router != self_.id() && Clock::knows(topology_.node(router).time_basis);
+  };
+  if (is_checked_ || Clock::knows(clock_.basis()) ||
+      (searches_.due(clock_.now()) && std::ranges::any_of(routing::joined_to(topology_, self_.id()), knows))) {
+    support_overdue_.reset();
+    return true;
+  }
+  if (!support_overdue_) support_overdue_ = clock_.now() + kTimeRound * 1s;
+  if (clock_.now() < *support_overdue_) return false;
+  support_overdue_ = Instant::max();
+  journal_.note(
+      "alarm",
+      "it forwards, but neither seals nor answers: no synchronised clock bears out the mesh's time. Check the "
+      "time, and run `tally resume`; hosts without NTP need `require_ntp: false`");
+  return false;
+}
+
+void TimeSource::on_resume() {
+  is_checked_ = true;
+  kept_from_ = clock_.now();
+  set_basis(find_basis(), routing::Flooding::News::kBad);
+}
+
 void TimeSource::on_step() {
+  is_checked_ = false;
   step_at_.reset();
   kept_from_ = clock_.now() + limits::kDelta * 1s;
   set_basis(clock_.fresh_basis(), routing::Flooding::News::kBad);

@@ -4,6 +4,7 @@
 // mesh, all count those advertisements, and they step at one moment. The rest follow by the vote: see clock_vote.h.
 #pragma once
 
+#include "base/ranges.h"
 #include "router/journal.h"
 #include "routing/flooding.h"
 
@@ -15,9 +16,15 @@ class TimeSource {
              Journal& journal)
       : self_(self), clock_(clock), flooding_(flooding), topology_(topology), journal_(journal) {}
 
+  // With the epochs that its disk calls spent.
+  void on_start(const Ranges& spent);
   void poll(bool is_sealing);
   // Returns the step to the host's time, if one is due.
   std::optional<Duration> take_step();
+  // Whether this router, or one that it reaches, knows the time. Raises an alarm if it is asked in vain for long.
+  bool finds_support();
+  // The operator has checked the time.
+  void on_resume();
   // After any step of the clock.
   void on_step();
   // It has just gone to its host's time, and others may be about to.
@@ -41,6 +48,9 @@ class TimeSource {
   Instant stepped_ = Instant::min();  // to the host's time
   Duration rest_{};                   // after that, before it asks for another such step
   bool has_alarmed_ = false;
+  bool is_checked_ = false;  // by the operator, or by seals before a restart. A step ends it
+  Ticker searches_{200ms};
+  std::optional<Instant> support_overdue_;
 };
 
 }  // namespace tallymesh
