@@ -30,10 +30,12 @@ Routers hold what a backup has forgotten, and also what a thief has signed. The 
 | routers drop all that the list lacks | a router that was not asked may hold the only copy of a true conviction |
 | **ask the routers, and have the operator decide on the difference** | a folder that is up to date needs no decision. Only what is disowned by name is erased |
 
-Only the last was built. Each item proves itself by its signature, so a liar can only hide one: hence `f` + 1 routers. `--adopt` takes a digest of the list that was shown, or a thief could add to it between the two runs.
+Only the last was built. Each item proves itself by its signature, so a liar can only hide one: hence `f` + 1 routers, which must [reach all the others](bugs/rotation-in-a-partition.md). `--adopt` takes a digest of the list that was shown, or a thief could add to it between the two runs.
 
 The price is that `tally key rotate` alone no longer works. It needs routers, or `--offline`.
 
 ## Edited tests
 
 Each call of `tally key rotate` gained sockets or `--offline`, in `test_own_keys.py`, `test_planned_work.py`, `test_noc.py`, the testers' scripts and the promises' play. One with a lost key gained `--no-passphrase`. `key_folder_test.cc` and `flooding_test.cc` follow changed signatures. In `up_to_date_test.cc`, a router that is given an old `operator.pub` also loses the stored one, as an old image would. No assertion changed.
+
+**Second reader.** The edits to `test_own_keys.py`, `test_planned_work.py`, the scripts, the play, `key_folder_test.cc` and `flooding_test.cc` are as strict as before: `--offline` is the old behaviour, and a call with sockets must still succeed.

@@ -13,3 +13,5 @@
 **Test.** `test_a_key_that_is_lost_is_replaced_by_a_locked_one` in `test_folder_commits.py`. It fails with the programs of a01601c2.
 
 **Cost.** A script that replaces a lost key by a bare one needs that option.
+
+**Second reader.** The test is stricter than the script that it replaces, which a mere mention of a passphrase satisfied.

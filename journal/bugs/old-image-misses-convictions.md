@@ -11,3 +11,5 @@
 **Test.** `AnOldOperatorsKey.*`, `ARouterThatRefusesARecord.*` and `ARouterThatRefusesHundredsOfRecords.*` were built against the libraries of a01601c2, and fail there. `ALiarThatForgesTheOperatorsSignature.*` guards against overdoing it.
 
 **Cost.** A liar can keep a rebooted router from sealing, if that has no way round it to most of its partition. A router that starts beside one waits 3 s.
+
+**Second reader.** Unchanged, the tester's script breaks before its check: its bare `tally key rotate` names no router, and now exits with 2. With four routers' sockets in `TALLY_SOCKET` and no other change, the rotation goes through and the script holds. That is as strict: the folder is the latest, so the list is the same, and the image is still older than the rotation.

@@ -13,3 +13,5 @@
 **Test.** `test_a_rotation_from_a_backup_keeps_the_certificates_and_orders_in_use` in `test_rotation.py`. The programs of a01601c2 fail it already for want of the options; the tester's script shows the harm itself.
 
 **Cost.** A rotation needs routers in reach, or `--offline`, which is the operator's word that the folder is the latest.
+
+**Second reader.** The tester's script holds only by a refusal: unchanged for want of routers, and with their sockets in `TALLY_SOCKET` for want of `--adopt`. That alone says nothing of the list. With the refusal answered by `--adopt`, the rotation goes through, and no reload is refused and traffic flows. During a partition a rotation [still dropped what the far side held](rotation-in-a-partition.md).

@@ -13,3 +13,5 @@
 **Test.** `HasAnsweredAndTheOthersAreStillAsked` in `flooding_test.cc`. It fails with the fix switched off. `test_rotation.py` tests the list.
 
 **Cost.** A rotation needs routers in reach, or `--offline`, which is the operator's word that the folder is the latest.
+
+**Second reader.** The tester's script holds only by a refusal: unchanged for want of routers, and with their sockets in `TALLY_SOCKET` for want of `--adopt`. That alone says nothing of the list. With the refusal answered by `--adopt`, the rotation goes through, and no link fails in 70 s. During a partition a rotation [still dropped what the far side held](rotation-in-a-partition.md).

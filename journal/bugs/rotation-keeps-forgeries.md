@@ -13,3 +13,5 @@
 **Test.** `test_what_a_thief_has_signed_ends_when_it_is_disowned` in `test_rotation.py`. With the programs of a01601c2 and their plain `rotate`, the forged pardon and conviction stay.
 
 **Cost.** Each router must be restarted once after a theft: too much rests on a map that never loses a certificate, and a ledger that never loses a pardon.
+
+**Second reader.** The guide's steps, with restarts in turn, undid a forged pardon, retirement, ruling and higher `f`. A conviction came back also with the convict off, and after all had restarted under the forged pardon. But a router that is off [then stops all sealing](disowning-waits-for-all.md).

@@ -13,3 +13,5 @@
 **Test.** `test_it_keeps_a_pardon_for_a_router_that_was_off` in `test_rotation.py`. The programs of a01601c2 fail it already for want of the options; the tester's script shows the harm itself.
 
 **Cost.** A rotation needs routers in reach, or `--offline`, which is the operator's word that the folder is the latest.
+
+**Second reader.** The tester's script holds only by a refusal: unchanged for want of routers, and with their sockets in `TALLY_SOCKET` for want of `--adopt`. That alone says nothing of the list. With the refusal answered by `--adopt`, the rotation goes through, and the router that was off takes the pardon. During a partition a rotation [still dropped what the far side held](rotation-in-a-partition.md). Since that fix, this case needs `--despite-partition` too.

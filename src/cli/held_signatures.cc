@@ -3,36 +3,89 @@
 #include <sodium.h>
 
 #include <mutex>
+#include <thread>
 
+#include "cli/incident/reach.h"
 #include "cli/incident/signed_map.h"
 #include "operator/bad_input.h"
 #include "operator/key_files.h"
 #include "wire/certificate.h"
 
 namespace tallymesh::cli {
+namespace {
 
-HeldSignatures ask_for_signatures(const Target& target, const std::filesystem::path& keys,
-                                  const wire::OperatorKey& key) {
-  HeldSignatures held;
-  wire::SignatureIds seen;
-  std::mutex mutex;
-  const incident::Answers all = target.whole_mesh(keys).ask([&](const incident::Contact& router) {
-    const bool is_running = incident::status_in(router.client.status()).state() == "running";
+using RouterNames = std::set<std::string>;
+
+RouterNames joined_on(const pb::Status& map, bool by_any_link) {
+  incident::Links links;
+  for (const pb::KnownLink& link : map.links()) {
+    if (link.ends_size() != 2 || !(by_any_link || link.is_up())) continue;
+    links.emplace(link.ends(0), link.ends(1));
+    links.emplace(link.ends(1), link.ends(0));
+  }
+  RouterNames joined;
+  incident::take_all_from(map.name(), links, joined);
+  return joined;
+}
+
+// One whose key is dead gets no link, so nothing that it alone holds is in force anywhere else.
+RouterNames living_on(const pb::Status& map, const Json& pardons) {
+  std::map<uint32_t, uint32_t> first_alive;
+  for (const Json& hex : pardons) {
+    const auto says = wire::peek<pb::Pardon>(incident::signed_in(hex)).value_or(pb::Pardon());
+    first_alive[says.router()] = std::max(first_alive[says.router()], says.generation());
+  }
+  RouterNames living = joined_on(map, /*by_any_link=*/true);
+  for (const pb::KnownRouter& router : map.routers()) {
+    if (router.generation() < first_alive[router.id()]) living.erase(router.name());
+  }
+  return living;
+}
+
+// One round of questions. A liar can add to the routers that are wanted, but take none away.
+class SignatureSurvey {
+ public:
+  // Returns the operator's key that it has. Safe from several threads.
+  Json ask(const incident::Contact& router) {
+    const pb::Status map = incident::status_in(router.client.status(/*full=*/true));
     const Json reply = router.client.call({{"command", "signed"}});
     const std::string its_key = reply.at("key");
-    const std::scoped_lock lock(mutex);
+    const std::scoped_lock lock(mutex_);
     for (const char* kind : {"certificates", "pardons", "orders"}) {
-      for (const Json& hex : reply.at(kind)) {
-        pb::Signed envelope = incident::signed_in(hex);
-        // An id covers both parts run together. A liar that cuts them elsewhere must not hide the true one.
-        if (envelope.signature().size() == crypto_sign_BYTES && seen.insert(wire::signature_id(envelope)).second)
-          held.all.push_back(std::move(envelope));
-      }
+      for (const Json& hex : reply.at(kind)) add(incident::signed_in(hex));
     }
-    if (is_running && router.unproven_name.empty() && router.shared_name.empty()) ++held.witnesses;
-    return Json(its_key);
-  });
-  report_silence(all.silent, all.answers.size());
+    wanted_.merge(living_on(map, reply.at("pardons")));
+    if (!router.unproven_name.empty() || !router.shared_name.empty()) return its_key;
+    heard_.insert(router.name);
+    if (map.state() != "running") return its_key;
+    ++held_.witnesses;
+    for (const std::string& name : joined_on(map, /*by_any_link=*/false)) ++reached_[name];
+    return its_key;
+  }
+
+  HeldSignatures result(size_t needed) && {
+    for (const std::string& name : wanted_) {
+      if (!heard_.contains(name) && reached_[name] < needed) held_.out_of_touch.push_back(name);
+    }
+    return std::move(held_);
+  }
+
+ private:
+  // An id covers both parts run together. A liar that cuts them elsewhere must not hide the true one.
+  void add(pb::Signed envelope) {
+    if (envelope.signature().size() == crypto_sign_BYTES && seen_.insert(wire::signature_id(envelope)).second)
+      held_.all.push_back(std::move(envelope));
+  }
+
+  std::mutex mutex_;
+  HeldSignatures held_;
+  wire::SignatureIds seen_;
+  RouterNames wanted_;
+  RouterNames heard_;
+  std::map<std::string, size_t> reached_;  // by how many witnesses
+};
+
+void require_known_keys(const incident::Answers& all, const std::filesystem::path& keys, const wire::OperatorKey& key) {
   for (const auto& [router, hex] : all.answers) {
     const auto its_key = wire::public_key(from_hex(hex.get<std::string>()).value_or(""));
     if (its_key && (its_key == key.current() || key.has_retired(*its_key))) continue;
@@ -41,7 +94,25 @@ HeldSignatures ask_for_signatures(const Target& target, const std::filesystem::p
                              "rotation, put back the latest, or copy in the latest operator.pub and remove "
                              "operator.key. If that router lies, leave it out");
   }
-  return held;
+}
+
+}  // namespace
+
+HeldSignatures ask_for_signatures(const Target& target, const std::filesystem::path& keys, const wire::OperatorKey& key,
+                                  size_t needed) {
+  const incident::Mesh mesh = target.whole_mesh(keys);
+  const auto end = std::chrono::steady_clock::now() + 10s;  // for a router that is just restarting
+  while (true) {
+    SignatureSurvey survey;
+    const incident::Answers all = mesh.ask(std::bind_front(&SignatureSurvey::ask, &survey));
+    HeldSignatures held = std::move(survey).result(needed);
+    if (held.out_of_touch.empty() || held.witnesses < needed || std::chrono::steady_clock::now() > end) {
+      report_silence(all.silent, all.answers.size());
+      require_known_keys(all, keys, key);
+      return held;
+    }
+    std::this_thread::sleep_for(1s);
+  }
 }
 
 bool has_routers(const Target& target) try {

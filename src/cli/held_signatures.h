@@ -7,13 +7,15 @@
 namespace tallymesh::cli {
 
 struct HeldSignatures {
-  std::vector<pb::Signed> all;  // each once, and not checked
-  size_t witnesses = 0;         // routers that have proved their names, and have caught up
+  std::vector<pb::Signed> all;   // each once, and not checked
+  size_t witnesses = 0;          // routers that have proved their names, and have caught up
+  incident::Names out_of_touch;  // were not heard, and too few witnesses reach them: they may hold more
 };
 
 // `key` is that of the folder `keys`. Throws BadInput if a router has a key that this one does not know.
-HeldSignatures ask_for_signatures(const Target& target, const std::filesystem::path& keys,
-                                  const wire::OperatorKey& key);
+// `needed` witnesses that reach a router can speak for it.
+HeldSignatures ask_for_signatures(const Target& target, const std::filesystem::path& keys, const wire::OperatorKey& key,
+                                  size_t needed = 0);
 
 // Whether options, the environment or this machine offer any.
 bool has_routers(const Target& target);

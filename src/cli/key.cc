@@ -3,6 +3,7 @@
 
 #include "cli/commands.h"
 #include "cli/held_signatures.h"
+#include "cli/incident/story.h"
 #include "cli/output.h"
 #include "operator/bad_input.h"
 #include "operator/key_files.h"
@@ -25,6 +26,7 @@ struct KeyOptions {
   std::vector<std::string> adopted;
   bool disowns_rest = false;
   bool is_offline = false;
+  bool despite_partition = false;
 };
 
 void show_key(const KeyOptions& options) {
@@ -41,7 +43,8 @@ void new_key(const KeyOptions& options) {
 void set_passphrase(const KeyOptions& options) {
   const fs::path file = fs::path(options.folder) / "operator.key";
   std::optional<std::string> passphrase;
-  if (!fs::exists(options.folder) && !options.has_no_passphrase) {  // a wrong passphrase makes no folder
+  if (!fs::exists(fs::path(options.folder) / ".") &&
+      !options.has_no_passphrase) {  // a wrong passphrase makes no folder
     passphrase = ask_for_new_passphrase();
     make_folder(options.folder);
   }
@@ -91,13 +94,23 @@ std::vector<pb::Signed> held_by_enough_routers(const KeyOptions& options, const 
     const KeyFolder folder = KeyFolder::without_secret(options.folder);
     return std::pair(folder.key(), routers_to_ask(folder));
   }();
-  HeldSignatures held = has_routers(target) ? ask_for_signatures(target, options.folder, key) : HeldSignatures();
-  if (held.witnesses >= needed) return std::move(held.all);
-  throw BadInput(fmt::format(
-      "a rotation must keep all that routers hold, which a folder from a backup does not know. So it asks {} running "
-      "routers, and has heard {}; give a --socket for each, or --mesh. If you are sure that this folder has signed "
-      "everything itself, add --offline",
-      needed, held.witnesses));
+  HeldSignatures held;
+  if (has_routers(target))
+    held = ask_for_signatures(target, options.folder, key, options.despite_partition ? 0 : needed);
+  if (held.witnesses < needed) {
+    throw BadInput(fmt::format(
+        "a rotation must keep all that routers hold, which a folder from a backup does not know. So it asks {} running "
+        "routers, and has heard {}; give a --socket for each, or --mesh. If you are sure that this folder has signed "
+        "everything itself, add --offline",
+        needed, held.witnesses));
+  }
+  if (!held.out_of_touch.empty()) {
+    throw BadInput(fmt::format(
+        "the routers asked are out of touch with {}, and a rotation would drop a pardon or an order that is known only "
+        "there; add a --socket for each, or for {} routers on that side, or take the risk with --despite-partition",
+        incident::in_words(held.out_of_touch), needed));
+  }
+  return std::move(held.all);
 }
 
 // Prints what it has kept and disowned, or what the operator has yet to decide on.
@@ -181,10 +194,11 @@ void add_rotate_command(CLI::App& group) {
       "tally key rotate --keys mesh --mesh mesh.yaml");
   const auto options = add_folder_option(*command);
   add_keeping_options(*command, options, rotate_key);
+  command->add_flag("--despite-partition", options->despite_partition, "Go on though some routers are off or cut off");
   command
       ->add_flag("--offline", options->is_offline,
                  "Ask no router: this folder is no backup, and nobody else has signed")
-      ->excludes("--socket", "--mesh", "--lab", "--adopt", "--disown");
+      ->excludes("--socket", "--mesh", "--lab", "--adopt", "--disown", "--despite-partition");
   command->add_flag("--passphrase", options->has_passphrase, "Give the new key one, though the old had none");
   command->add_flag("--no-passphrase", options->has_no_passphrase, "Give it none, though the old had one or is lost")
       ->excludes("--passphrase");

@@ -20,12 +20,14 @@ std::string date_of(uint64_t unix_seconds) {
 std::string described(const pb::Certificate& says) {
   std::vector<std::string> links;
   for (const pb::Certificate::Link& link : says.links()) links.push_back(link.name());
+  constexpr uint32_t kFirstDatedSerial = 1'000'000'000;  // a router's first certificate is only numbered
+  const std::string date = says.serial() < kFirstDatedSerial ? "undated" : date_of(says.serial());
   return fmt::format(
       "the certificate of {}, generation {}, serial {} ({}), for the key {}, with max_compromised {}, links to [{}] "
       "and "
       "prefixes [{}]",
-      says.name(), says.generation(), says.serial(), date_of(says.serial()), to_hex(as_bytes(says.key())),
-      says.max_compromised(), fmt::join(links, " "), fmt::join(says.prefixes(), " "));
+      says.name(), says.generation(), says.serial(), date, to_hex(as_bytes(says.key())), says.max_compromised(),
+      fmt::join(links, " "), fmt::join(says.prefixes(), " "));
 }
 
 std::string described(const pb::Pardon& says) {

@@ -80,6 +80,16 @@ wire::OperatorKey key_by_secret(const fs::path& folder) {
   return key_of_folder(folder, public_key_of_operator_secret(secret));
 }
 
+// The latest operator.key may have been put back into a backup, beside an operator.pub from before the rotation.
+std::optional<crypto::PublicKey> successor_in(const fs::path& folder, const crypto::PublicKey& named) {
+  const fs::path secret = folder / "operator.key";
+  for (const auto& [file, copy] : routers_public_keys(folder)) {
+    if (copy.has_retired(named) && fs::exists(secret) && copy.current() == public_key_of_operator_secret(secret))
+      return copy.current();
+  }
+  return std::nullopt;
+}
+
 // Each line that is not blank. `take` is false for one that is damaged.
 void read_notes(const fs::path& file, const std::function<bool(const std::string&)>& take) {
   std::istringstream lines(fs::exists(file) ? read_text_file(file) : "");
@@ -139,7 +149,8 @@ wire::OperatorKey KeyFolder::public_key_of(const LockedFolder& files) {
 
 KeyFolder KeyFolder::without_secret(const fs::path& path) {
   LockedFolder files(path);
-  const wire::OperatorKey key = key_of_folder(path, read_public_key(path / "operator.pub").current());
+  const crypto::PublicKey named = read_public_key(path / "operator.pub").current();
+  const wire::OperatorKey key = key_of_folder(path, successor_in(path, named).value_or(named));
   return KeyFolder(std::move(files), key);
 }
 

@@ -231,6 +231,31 @@ def test_a_backup_with_the_routers_files_gives_them_what_the_latest_folder_would
     assert (statuses, state["routers"]) == ([0], expected)
 
 
+@pytest.mark.parametrize("desk", ["ruling", "rotate"], indirect=True)
+def test_the_latest_key_works_when_it_is_put_back_into_such_a_backup(desk: Desk):
+    assert desk.run(ROTATE).returncode == 0
+    latest = (desk.keys / "operator.pub").read_text().split()
+    shutil.copy(desk.keys / "operator.key", desk.saved)
+    copy_routers_files_into_backup(desk)
+    done = desk.run(desk.line)
+    assert done.returncode == 0, done.stderr
+    assert set(latest) <= set((desk.keys / "routers/a/operator.pub").read_text().split())
+
+
+@pytest.mark.parametrize("desk", ["keep"], indirect=True)
+def test_a_routers_first_certificate_is_shown_with_no_date(desk: Desk):
+    assert desk.run("keygen --replace a --out copy").returncode == 0
+    assert desk.run("keygen with-c --out copy").returncode == 0
+    assert "serial 1 (undated)" in desk.run("key keep copy/routers/c/router.cert --keys KEYS").stdout
+
+
+def test_an_empty_name_means_the_working_folder(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    Path("two").write_text(MESH_FILES["two"])
+    tally("keygen", "two", "--out", "")
+    assert Path("routers/a/router.cert").exists()
+
+
 def commands(*words: str) -> list[str]:
     text = tally(*words, "--help").stdout
     inner = re.findall(r"^  ([a-z][\w-]*)", text.partition("Subcommands:")[2].partition("Example")[0], re.MULTILINE)

@@ -3,6 +3,7 @@ import re
 import shutil
 
 from key_folders import certificate_in
+from known_bug import known_bug
 from labs import rows, tally, wait_until
 from namespaces import needs_root
 from plain_mesh import ask
@@ -16,7 +17,7 @@ def rotate(mesh: SmallMesh, *words, at="abc", command="rotate"):  # noqa: F811
 
 def adopt_all(mesh: SmallMesh, *words, **how) -> str:  # noqa: F811
     before = (mesh.keys / "operator.pub").read_text()
-    refusal = rotate(mesh, **how)
+    refusal = rotate(mesh, *words, **how)
     assert refusal.returncode == 2 and (mesh.keys / "operator.pub").read_text() == before
     done = rotate(mesh, *words, "--adopt", re.search(r"--adopt (\w+)", refusal.stderr)[1], **how)
     assert done.returncode == 0, done.stderr
@@ -98,13 +99,29 @@ def test_it_keeps_a_pardon_for_a_router_that_was_off(mesh: SmallMesh):  # noqa: 
     mesh.await_blame("convicted:x")
     mesh.kill("d")
     tally("pardon", "x", "--keys", lost, *mesh.sockets(*"abc"))
-    assert "kept: the pardon of x" in adopt_all(mesh)
+    assert "kept: the pardon of x" in adopt_all(mesh, "--despite-partition")
     hand_out(mesh)
     mesh.start("d")
     await_running(mesh, "d")
     mesh.await_blame()
     stale = tally("keygen", mesh.folder / "mesh.yaml", "--out", mesh.keys, check=False)
     assert "a pardon has killed this key" in stale.stderr
+
+
+def test_it_keeps_an_order_that_only_a_router_behind_a_cut_holds(mesh: SmallMesh):  # noqa: F811
+    def hide_the_cut(request, reply):
+        for link in reply.get("links", []) if request.get("full") else []:
+            link["is_up"] = True
+
+    mesh.kill("y")
+    wait_until(lambda: all(mesh.status(name)["links_up"] <= len(LINKS) - 3 for name in "abc"))
+    tally("avoid", "d", "--keys", other_copy(mesh), *mesh.sockets("e"))
+    refusal = rotate(mesh, at=[mesh.liar("a", hide_the_cut), mesh.liar("b", hide_the_cut), "c"])
+    assert refusal.returncode == 2 and "out of touch with e and y" in refusal.stderr
+    assert "kept: the order to avoid d" in adopt_all(mesh, "--despite-partition", at="abce")
+    hand_out(mesh)
+    mesh.start("y")
+    wait_until(lambda: avoided(mesh, "a") == {"d"})
 
 
 def test_it_keeps_a_certificate_that_only_evidence_holds_for_a_wiped_router(mesh: SmallMesh):  # noqa: F811
@@ -162,6 +179,22 @@ def test_what_a_thief_has_signed_ends_when_it_is_disowned(mesh: SmallMesh):  # n
         mesh.await_blame("convicted:x", at="abcdey")
         assert 7 not in costs_at(mesh, "a") and "damaged" not in alarms(mesh, "a")
     assert rotate(mesh).returncode == 0
+
+
+def test_the_mesh_runs_on_when_a_pardon_is_disowned_and_a_router_is_off(mesh: SmallMesh):  # noqa: F811
+    stolen = other_copy(mesh)
+    tally("keygen", "--retire", "x", "--out", stolen)
+    tally("pardon", "--file", stolen / "pardons/x-2.pardon", *mesh.sockets(*"abcdey"))
+    mesh.kill("x")
+    assert rotate(mesh, "--disown").returncode == 0
+    hand_out(mesh)
+    for name in "abcdey":
+        restart(mesh, name)
+    wait_until(lambda: mesh.status("y")["state"] == "running" or "tally resume" in alarms(mesh, "y"))
+    by_itself = mesh.status("y")["state"]
+    wait_until(lambda: tally("resume", *mesh.sockets("a"), check=False) and mesh.status("y")["state"] == "running")
+    with known_bug("disowning-waits-for-all"):
+        assert by_itself == "running"
 
 
 def test_the_code_of_a_list_adopts_nothing_that_was_signed_after_it_was_shown(mesh: SmallMesh):  # noqa: F811
