@@ -19,3 +19,5 @@ Counts that a cut-off router dated by a wrong clock are not dated again when it 
 Files of 0.2.0 do not say when the router was idle, so in those only damage shows as a gap.
 
 **Tests that changed.** Two in tests/daemon/customer_files_test.cc counted damaged files. They now name the exact time that is missing.
+
+**Second reader.** Both are as strict. `SeeNoGapInIdleTime` no longer forgives a quick restart, which is stricter. Slow syncs, late questions and a restore of old files each showed a bug: [slow-sync-loses-counts](bugs/slow-sync-loses-counts.md), [late-question-shifts-the-time](bugs/late-question-shifts-the-time.md) and [old-counts-hide-a-gap](bugs/old-counts-hide-a-gap.md).

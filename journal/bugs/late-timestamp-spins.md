@@ -11,3 +11,5 @@
 **Test.** `Departures.LeaveNoStampOnTheWatchedSocketOnceAnotherIsAsked`. It fails with the fix taken out.
 
 **Cost.** One system call in each turn of an edge that sends from other sockets, as with `source_ports`.
+
+**Second reader.** The edited test only passes the new argument, and is as strict.

@@ -11,3 +11,5 @@
 **Test.** `test_an_ingress_with_an_older_copy_of_its_disk_tells_of_the_gap`. It fails with the earlier programs.
 
 **Cost.** A clean restart shows as a gap of its own length, in which nothing was counted.
+
+**Second reader.** With a copy from before the upgrade it still happened: see [old-counts-hide-a-gap](old-counts-hide-a-gap.md).

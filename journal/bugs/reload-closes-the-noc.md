@@ -11,3 +11,5 @@
 **Test.** `test_a_reload_to_a_port_that_is_taken_is_refused_and_the_listener_stays`. It fails with the earlier programs.
 
 **Cost.** None.
+
+**Second reader.** With a new address and the same port it still happened: see [noc-moves-to-a-taken-address](noc-moves-to-a-taken-address.md).

@@ -11,3 +11,5 @@
 **Test.** `test_a_page_that_is_running_follows_a_new_operators_key`. It fails with the earlier programs.
 
 **Cost.** One small file is read in each round.
+
+**Second reader.** The test ran only the page. A watch at a NOC still lost its routers: see [watch-keeps-dead-keys](watch-keeps-dead-keys.md).

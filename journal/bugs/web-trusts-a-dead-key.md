@@ -11,3 +11,5 @@
 **Test.** `test_a_key_that_a_pardon_has_killed_no_longer_speaks_for_its_router` now has a page running. It fails with the earlier programs.
 
 **Cost.** One more small question to a sample of routers, every 2 s.
+
+**Second reader.** The edited tests keep all their checks. `tally watch` was not covered: see [watch-keeps-dead-keys](watch-keeps-dead-keys.md).

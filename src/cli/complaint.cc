@@ -70,10 +70,12 @@ IngressAnswer answer_in(const std::string& router, const Json& reply) {
 CustomerReport ask_ingresses(const Complaint& complaint, const incident::Mesh& mesh) {
   const double now = unix_time();
   CustomerReport report{now - complaint.since_s, now - complaint.until_s};
-  Json request{{"command", "customer"}, {"name", complaint.customer}, {"since", report.since}, {"now", now}};
+  Json request{{"command", "customer"}, {"name", complaint.customer}, {"since", report.since}};
   if (complaint.until_s > 0) request["until"] = report.until;
   incident::Answers all = mesh.ask([&](const incident::Contact& router) {
-    Json reply = router.client.call(request);
+    Json dated = request;
+    dated["now"] = unix_time();  // its turn may come late, which must not pass for a wrong clock
+    Json reply = router.client.call(dated);
     answer_in(router.name, reply);  // so that nonsense costs only this answer
     return reply;
   });

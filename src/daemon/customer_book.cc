@@ -14,9 +14,11 @@ constexpr Duration kSpanPerRow = 100ms;
 constexpr Duration kLongestSpan = 1min;
 constexpr Duration kLongestIdleSpan = 10min;  // after a crash, so much may pass for a gap
 constexpr size_t kMostUnsaved = 64;           // each scrape adds one
-constexpr size_t kMostDiskJobs = 16;          // behind a disk that does not answer
+constexpr size_t kMostWritesWaiting = 16;     // behind a disk that does not answer
 constexpr int kMostLossesTold = 1024;         // the smaller ones lose their places
 constexpr size_t kMostGapsTold = 16;
+constexpr size_t kMostComplaintsWaiting = 256;
+constexpr Duration kLongestWaitForTheDisk = 5s;  // of a question, and so of the write behind it
 
 double seconds_between(auto from, auto until) { return std::chrono::duration<double>(until - from).count(); }
 
@@ -119,13 +121,21 @@ Duration CustomerBook::save(bool is_last) {
   saved_at_ = idle_until_ = Steady::now();
   const Duration next =
       std::clamp((counts.sent_size() + counts.losses_size()) * kSpanPerRow, kShortestSpan, kLongestSpan);
-  if (backlog_ >= kMostDiskJobs) return next;
-  ++backlog_;
-  asio::post(disk(), [this, counts = std::move(counts)] {
-    files_.append(counts);
-    --backlog_;
-  });
+  if (writes_ >= kMostWritesWaiting) return next;
+  ++writes_;
+  if (!syncer_) syncer_.emplace(1);
+  asio::post(disk(), [this, counts = std::move(counts)] { write(counts); });
   return next;
+}
+
+void CustomerBook::write(const pb::CustomerCounts& counts) {
+  files_.append(counts);
+  --writes_;
+  if (is_sync_due_.exchange(true)) return;
+  asio::post(*syncer_, [this] {
+    is_sync_due_ = false;
+    files_.sync();
+  });
 }
 
 void CustomerBook::save_after(Duration time) {
@@ -145,7 +155,8 @@ void CustomerBook::answer(const Json& request, const ControlServer::Reply& reply
 void CustomerBook::read(const Json& request, std::function<void(Json)> on_read) {
   CountsQuestion question{.customer = request.at("name")};
   if (question.customer.empty()) throw BadInput("name the customer");
-  if (backlog_ >= kMostDiskJobs / 2) throw BadInput("its disk is busy with earlier questions, or does not answer");
+  static constexpr const char* kBusy = "its disk is busy with earlier questions, or does not answer";
+  if (questions_ >= kMostComplaintsWaiting || writes_ >= kMostWritesWaiting / 2) throw BadInput(kBusy);
   question.is_configured = source_.has_customer(question.customer);
 
   collect();
@@ -162,10 +173,10 @@ void CustomerBook::read(const Json& request, std::function<void(Json)> on_read) 
   const double shift = std::abs(ahead) < seconds(kShortestSpan) ? 0 : ahead;
   question.since = request.value("since", 0.0) + shift;
   question.until = std::min(request.value("until", HUGE_VAL) + shift, std::nextafter(now, HUGE_VAL));
-  ++backlog_;
-  asio::post(disk(), [this, question = std::move(question), on_read = std::move(on_read)] {
-    Json json = answer_from(files_, question);
-    --backlog_;
+  ++questions_;
+  asio::post(disk(), [this, asked = Steady::now(), question = std::move(question), on_read = std::move(on_read)] {
+    Json json = Steady::now() - asked < kLongestWaitForTheDisk ? answer_from(files_, question) : Json{{"error", kBusy}};
+    --questions_;
     on_read(std::move(json));
   });
 }
@@ -173,6 +184,7 @@ void CustomerBook::read(const Json& request, std::function<void(Json)> on_read) 
 void CustomerBook::finish() {
   save(true);
   if (disk_) disk_->join();
+  if (syncer_) syncer_->join();
 }
 
 }  // namespace tallymesh

@@ -1,5 +1,5 @@
 // The answer to a customer's complaint. It takes the router's counts of what each customer has sent and lost, adds them
-// up for the metrics, and keeps them on disk. A thread of its own uses the disk, and only an ingress starts that.
+// up for the metrics, and keeps them on disk. Threads of its own use the disk, and start when they are needed.
 #pragma once
 
 #include <asio/steady_timer.hpp>
@@ -38,6 +38,8 @@ class CustomerBook {
   // Returns how long to gather the next counts.
   Duration save(bool is_last = false);
   void save_after(Duration time);
+  // On the disk's thread.
+  void write(const pb::CustomerCounts& counts);
   asio::thread_pool& disk() { return disk_ ? *disk_ : disk_.emplace(1); }
 
   asio::io_context& io_;
@@ -51,7 +53,10 @@ class CustomerBook {
   CustomerTotals totals_;
   std::vector<pb::CustomerCounts> unsaved_;
   CustomerFiles files_;
-  std::atomic<size_t> backlog_ = 0;
+  std::atomic<size_t> writes_ = 0;  // that wait for the disk
+  std::atomic<size_t> questions_ = 0;
+  std::atomic<bool> is_sync_due_ = false;
+  std::optional<asio::thread_pool> syncer_;  // so that a slow sync holds up no write and no question
   std::optional<asio::thread_pool> disk_;
 };
 

@@ -34,6 +34,10 @@ std::string counts_in(const fs::path& file, uintmax_t size) try {
   return "";
 }
 
+void sync_counts(const fs::path& path) try { sync_file(path); } catch (const std::system_error&) {
+  // What the disk then loses is a gap.
+}
+
 // `times` are in the order of their beginnings.
 std::vector<CustomerFiles::Gap> gaps_in(const std::vector<CountedTime>& times, double since, double until) {
   std::vector<CustomerFiles::Gap> gaps;
@@ -91,12 +95,20 @@ bool CustomerFiles::append(const pb::CustomerCounts& counts) try {
   const std::string record = record_of(counts);
   std::ofstream out(file_, std::ios::binary | std::ios::app);
   if (!(out << record << std::flush)) return false;
-  sync_file(file_);
-  if (file_bytes_ == 0) sync_folder(folder_);
+  const std::scoped_lock lock(mutex_);
+  unsynced_.insert(file_);
+  if (file_bytes_ == 0) unsynced_.insert(folder_);
   file_bytes_ += record.size();
   return true;
 } catch (const std::system_error&) {
   return false;
+}
+
+void CustomerFiles::sync() {
+  std::unique_lock lock(mutex_);
+  const auto paths = std::exchange(unsynced_, {});
+  lock.unlock();
+  std::ranges::for_each(paths, sync_counts);
 }
 
 CustomerFiles::Answer CustomerFiles::read(std::string_view customer, double since, double until,
@@ -113,9 +125,10 @@ CustomerFiles::Answer CustomerFiles::read(std::string_view customer, double sinc
     auto& [known_size, times] = times_[file];
     if (std::exchange(known_size, size) != size || times.empty() || std::ranges::any_of(times, is_asked_for))
       times = read_records(counts_in(file, size), add);
-    if (times.empty() && !all.empty()) all.back().is_open_ended = false;
+    if (!all.empty() && (times.empty() || !times.back().is_open_ended)) all.back().is_open_ended = false;
     all.insert(all.end(), times.begin(), times.end());
   }
+  if (!all.empty() && !unsaved.empty()) all.back().is_open_ended = false;
   for (const pb::CustomerCounts& counts : unsaved) add(counts), all.push_back(time_of(counts));
   if (all.empty()) return {};
   std::ranges::sort(all, {}, [](const CountedTime& time) { return std::pair(time.from, time.until); });

@@ -7,6 +7,8 @@
 
 #include <filesystem>
 #include <map>
+#include <mutex>
+#include <set>
 
 #include "daemon/customer_records.h"
 
@@ -21,8 +23,10 @@ class CustomerFiles {
 
   // False if the disk has little room left for the ledger.
   bool has_room() const;
-  // True once they are synced.
+  // True once they are written.
   bool append(const pb::CustomerCounts& counts);
+  // Of all that has been appended. Only this may run beside another call.
+  void sync();
 
   using Gap = std::pair<double, double>;
   struct Answer {
@@ -42,6 +46,8 @@ class CustomerFiles {
   uintmax_t most_bytes_;
   std::filesystem::path file_;  // empty if the next counts begin a new one
   uintmax_t file_bytes_ = 0;
+  std::mutex mutex_;
+  std::set<std::filesystem::path, std::greater<>> unsynced_;  // under the mutex. The files come before their folder
   // Of the files that have been read, with their sizes then. It spares a question those that it does not touch.
   std::map<std::filesystem::path, std::pair<uintmax_t, std::vector<CountedTime>>> times_;
 };

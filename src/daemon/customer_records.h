@@ -13,7 +13,7 @@ namespace tallymesh {
 struct CountedTime {
   double from = 0;
   double until = 0;
-  bool is_open_ended = false;  // it reaches to whatever comes next
+  bool is_open_ended = false;  // a sound file of 0.2.0 reaches to the next, if that is one too
 };
 
 CountedTime time_of(const pb::CustomerCounts& counts);

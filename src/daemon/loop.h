@@ -120,7 +120,8 @@ class Daemon::Loop final : private Host {
   void on_command(const Json& request, const ControlServer::Reply& reply);
   void reply_when_stored(const ControlServer::Reply& reply);
   void reload(const ControlServer::Reply& reply);
-  std::string refusal_of(const DaemonConfig& next) const;
+  std::string refusal_of(const DaemonConfig& next);
+  void try_noc_at(const Endpoint& next);
   void apply(const DaemonConfig& next);
   void listen_on(const Endpoint& listen);
   void reply_with_map(const Json& request, const ControlServer::Reply& reply);

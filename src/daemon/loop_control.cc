@@ -1,3 +1,5 @@
+#include <absl/cleanup/cleanup.h>
+
 #include <asio/packaged_task.hpp>
 #include <asio/post.hpp>
 #include <future>
@@ -60,14 +62,21 @@ void Daemon::Loop::reload(const ControlServer::Reply& reply) {
   });
 }
 
-std::string Daemon::Loop::refusal_of(const DaemonConfig& next) const {
+// Throws if it is taken. On the same port, the router's own listener could be what is in the way.
+void Daemon::Loop::try_noc_at(const Endpoint& next) {
+  if (next.port == noc_->port()) noc_.reset();
+  const absl::Cleanup listen_again = [this] { serve_noc(); };
+  asio::thread_pool idle(0);
+  const TcpListener trial(idle, next, "the NOC");
+}
+
+std::string Daemon::Loop::refusal_of(const DaemonConfig& next) {
   if (std::string refusal = needs_restart(config_, next); !refusal.empty()) return refusal;
   // The address in use may work, and so is not given up for one that cannot.
   if (next.listen != config_.listen && is_foreign_address(next.listen.address)) return check_listen(next);
   try {
     if (next.listen != config_.listen) socket_.try_address(next.listen);
-    asio::thread_pool idle(0);
-    if (noc_ && next.noc && next.noc->port != noc_->port()) const TcpListener trial(idle, *next.noc, "the NOC");
+    if (noc_ && next.noc && next.noc != config_.noc) try_noc_at(*next.noc);
   } catch (const std::runtime_error& error) {
     return error.what();
   }

@@ -7,8 +7,8 @@ import subprocess
 import time
 
 import pytest
-from namespaces import eventually, needs_root
-from plain_mesh import BIN, Mesh, Router
+from namespaces import eventually, needs_root, needs_strace
+from plain_mesh import BIN, ROOT, Mesh, Router
 from test_complaint import explain, figures, send_as_acme
 
 pytestmark = needs_root
@@ -45,7 +45,7 @@ def test_counts_outlast_a_loss_of_power(pair):
     a.host.run(f"mkdir -p {a.state}; mkfs.ext4 -q -m0 -b4096 {pair.folder}/image 200M; {mount}")
     pair.start()
     send_and_await_the_write(pair, 100)
-    for _ in range(2):  # a write begins only when the last one is synced, and those packets may lie in two
+    for _ in range(2):  # those packets may lie in two writes. The pause waits for a sync that has begun
         send_and_await_the_write(pair, 1)
     a.pause()
     disk = os.open(f"/proc/{a.host.holder.pid}/root{a.state}", os.O_RDONLY)
@@ -56,6 +56,32 @@ def test_counts_outlast_a_loss_of_power(pair):
     a.start()
     answer = figures(a, "acme")
     assert answer["sent"] >= 100 and answer["ingresses"][0]["has_gaps"]
+
+
+@needs_strace
+def test_a_slow_sync_holds_up_no_write_and_no_question(pair):
+    a, _ = pair
+    pair.start()
+    send_and_await_the_write(pair, 1)
+    slowing = f"strace -f -o /dev/null -P {next(a.state.glob('*.counts'))} -e inject=fsync:delay_enter=100s"
+    tracer = a.host.start(*slowing.split(), "-p", str(a.process.pid), stderr=subprocess.PIPE)
+    assert b"attached" in tracer.stderr.readline()
+    for _ in range(3):
+        send_and_await_the_write(pair, 1)
+    assert figures(a, "acme")["sent"] == 4
+    tracer.kill()
+
+
+def test_the_time_since_the_last_counts_of_release_020_is_a_gap(pair):
+    a, _ = pair
+    pair.start()
+    stop(a)
+    a.host.run(f"rm {a.state}/*.counts; cp {ROOT}/tests/data/counts-0.2.0/*.counts {a.state}")
+    a.start()
+    answer = a.ask("customer", name="acme")
+    if answer["kept_from"] > time.time() - 600:
+        pytest.skip("this machine's clock is behind those files")
+    assert answer["has_gaps"] and len(answer["gaps"]) == 1
 
 
 def test_old_files_are_not_deleted_by_their_age(pair):

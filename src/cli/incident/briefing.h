@@ -16,6 +16,7 @@ class Briefing {
   // With their support, if any router was heard. While nothing changes, that is asked for only now and then. Valid
   // until the next call.
   const Accounts& gather();
+  void renew_trust() { inquiry_.renew_trust(); }
   // As of the last gather(), unless that was of verdicts only. See map_of() and qualify_links().
   const std::optional<pb::Status>& map() const { return map_; }
 
