@@ -77,8 +77,8 @@ def fragments(size, piece):
 
 
 def routing(kind, hops):
-    last_entry = hops - 1 if kind == 4 else 0
-    return ROUTING, bytes([2 * hops, kind, 0, last_entry, 0, 0, 0]) + address6("2001:db8:b::7") * hops
+    left, last_entry = (hops - 1, hops - 1) if kind == 4 else (hops, 0)
+    return ROUTING, bytes([2 * hops, kind, left, last_entry, 0, 0, 0]) + address6("2001:db8:b::7") * hops
 
 
 def jumbo(length):
