@@ -62,3 +62,16 @@ Microseconds of CPU for a UDP packet of 200 bytes, in three alternate runs on a 
 | Two tests and one play that ran `nft list table` | | They list the ruleset |
 | The tests of wires in test_egress_host.py | Two were expected to fail | They are in test_guessed_wires.py, and must pass |
 | `test_packets_that_look_alike_but_came_by_two_tables...` | Their ports and flow labels differed, by which each now reaches its own site | The host gives them one port and label. The assertions are the same |
+
+## A second reader
+
+**Tests.** Three cases of `test_no_other_program_can_change_the_rules` **had become weaker**: they named the table without its space, so they would have passed without the lock. They now name it in JSON.
+The other edited tests are as strict as before.
+
+The play `hosts` **had begun to fail** at row 79, though nothing leaked: its check demanded a count of 5 after each flush, and the counts now outlast one. It now demands exactly 5, 10 and 15, and of the rule for wires alone.
+The plays `tenants`, `firewall` and `failover` hold.
+
+**Wires in doubt.** Guarding is a little less strict than a refusal to run. When the route to such a neighbour moves, the new device is open until the next look, a second later. That was read, not tried.
+A refusal at the start would not cover that either. And a router that cuts its customers off still draws their traffic, with an alarm, where one that refused would let it fail over.
+The guard also had two bugs: [multipath-wire-is-unguarded](bugs/multipath-wire-is-unguarded.md) and [late-wire-shuts-the-uplink](bugs/late-wire-shuts-the-uplink.md).
+A link that leaves from an address which the host already has, as on `lo`, cannot be told from one behind a gateway before its wire first has an address. It needs `underlay_devices`.

@@ -11,3 +11,6 @@
 **Test.** `test_nothing_passes_while_the_ruleset_is_flushed` in [test_host_firewall.py](../../tests/e2e/test_host_firewall.py), which fails with the programs of a01601c2. `test_the_rules_outlast_a_flush_of_the_hosts_own_firewall` is back in test_egress_host.py, as in 0.1.0.
 
 **Cost.** `nft list table` cannot name the table. A ruleset that is saved as JSON loads only without it.
+
+**Second reader.** A tester saved the ruleset under traffic, plain and with `-s`, `-n` and `-a`, and each loaded. A JSON file that begins with a flush loaded beside a01601c2, and no longer does.
+The new names led to [old-tables-outlast-the-upgrade](old-tables-outlast-the-upgrade.md). For the edited tests, see [locked-firewall](../locked-firewall.md#a-second-reader).

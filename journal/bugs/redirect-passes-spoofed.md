@@ -11,3 +11,6 @@
 **Test.** `test_the_host_hears_a_certified_address_only_from_its_own_router` in [test_translated_addresses.py](../../tests/e2e/test_translated_addresses.py), which fails with the programs of a01601c2.
 
 **Cost.** An egress with a TUN device looks up each packet's source. A packet that comes by a customer's second way into the mesh is written twice, and noted for a second. A packet with a TTL of 0 is refused.
+
+**Second reader.** A tester forged packets with a TTL of 1, no payload, IPv4 options, and five chains of IPv6 extension headers. None arrived, and the same packets from the true sender all did.
+A transparent proxy [heard neither](transparent-proxy-is-deaf.md).

@@ -11,3 +11,5 @@
 **Test.** `test_a_device_that_is_renamed_stays_guarded` in [test_guessed_wires.py](../../tests/e2e/test_guessed_wires.py), which fails with the programs of a01601c2.
 
 **Cost.** One more lookup of the source's route for each packet from the mesh. The rules show a number in place of `tally0`.
+
+**Second reader.** A tester renamed the device, reloaded, and crashed the service. Packets flowed after each, and the next run made `tally0` anew.

@@ -11,3 +11,5 @@
 **Test.** `test_they_stay_though_their_router_is_out_of_reach` in [test_learned_routes.py](../../tests/e2e/test_learned_routes.py), which fails with the programs of a01601c2.
 
 **Cost.** One synced write when the prefixes change, at most each second, off the forwarding thread. After a start, a removed router's routes stay for 30 s.
+
+**Second reader.** A tester froze the disk, and found [hung-disk-stops-learning](hung-disk-stops-learning.md).

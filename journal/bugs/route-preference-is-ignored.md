@@ -11,3 +11,5 @@
 **Test.** `test_of_ipv6_routes_with_one_metric_the_preferred_one_is_followed` in [test_routing_tables.py](../../tests/e2e/test_routing_tables.py), which fails with the programs of a01601c2.
 
 **Cost.** None: a route takes as much memory as before.
+
+**Second reader.** A tester made 140 random runs of changes to routes with metrics and preferences, and 104 with nexthop objects too. The router named an egress of the route that the kernel gave, whenever it gave one.

@@ -11,3 +11,5 @@
 **Test.** `test_an_ipv6_route_for_another_source_changes_what_it_does_in_the_kernel` in [test_routing_tables.py](../../tests/e2e/test_routing_tables.py), which fails with the programs of a01601c2. It asks the kernel what to expect.
 
 **Cost.** None without such routes.
+
+**Second reader.** A tester made 126 random runs of changes to routes with and without a source. The router always named an egress of the route that the kernel gave.

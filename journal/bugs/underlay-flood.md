@@ -36,3 +36,5 @@ A shared device could be guarded only by shaping it in the kernel, with the link
 | 100 Mbit/s | nothing | 0% | 0% |
 
 So an operator who knows the rate can guard a shared device. A default cannot: too high a guess guards nothing, and a low one, such as a link's certified share of the device, throttles the customers. It was not built into `tallyd`.
+
+The guard for wires in doubt had [a second reader](../locked-firewall.md#a-second-reader) too.

@@ -29,3 +29,5 @@ With customers on such a device, the wire deleted, and the link going on through
 **Second reader.** A tester reran the first case on real routers, and it passes. Two cases were left: a wire that has yet to get its address, and one that moves, which came with the first fix. Addresses alone do not tell those apart, which led to the second fix.
 Another found that the second fix brings the first case back if the customers' gateway merely has proxy ARP: 0 of 200 packets reached them, and all 200 without it. That led to the third fix, without which `test_nor_does_it_when_the_customers_gateway_has_proxy_arp` fails.
 A third tester watched that case for 20 s, through reloads, with the wire deleted, and across a pause of 12 s: the customers' device was never taken. A wire that moved under a running router was guarded after 5.8 s.
+
+The guard for wires in doubt had [a second reader](../locked-firewall.md#a-second-reader) too.

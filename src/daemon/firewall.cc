@@ -29,6 +29,9 @@ namespace {
 // take the packet itself, after any translation. So a packet with another's source follows a warning: a copy with no
 // hops left. It then bears a priority until it is routed. While warnings find no room, all that may be translated does.
 //
+// A policy rule may give the host a packet for an address that is not its own, as for a transparent proxy. That shows
+// only after routing, so its source is checked then.
+//
 // No link runs through the mesh: it would seem up without a wire, and carry its own datagrams. They are stopped both
 // where they would enter, and where they would arrive, since another router's host may have routed them in.
 //
@@ -101,10 +104,16 @@ constexpr std::string_view kRules = R"(
     {onto_wires}
     meta priority {warned} meta priority set none
   }}
+  chain not_to_its_address {{
+    fib daddr type {{ broadcast, multicast, anycast }} counter drop comment "broadcast or multicast"
+    ip6 daddr ff00::/8 counter drop comment "broadcast or multicast"
+    udp dport {port} counter drop comment "may be a link's datagram"
+    fib saddr . iif oif missing counter drop comment "its source is not reached through the mesh"
+  }}
   chain to_this_host {{
     meta priority {warned} counter drop comment "its source is certified to another router than its ingress"
     udp dport {port} {to_listener} counter drop comment "a link's datagram that came through the mesh"
-    fib daddr type != local counter drop comment "broadcast or multicast"
+    fib daddr type != local jump not_to_its_address
     icmp type redirect counter drop comment "would change the routes"
     {about_neighbors}
     meta l4proto != ipv6-icmp accept
@@ -225,7 +234,8 @@ std::string Firewall::shortcoming() {
 }
 
 Firewall::Firewall(const std::string& tun, unsigned device)
-    : device_(device),
+    : tun_(tun),
+      device_(device),
       table_("tallymesh_" + tun + "_locked", "install the firewall for " + tun),
       clears_marks_(may_clear_marks()) {}
 
@@ -236,6 +246,11 @@ void Firewall::install(const FirewallPolicy& policy, const Wires::Found& wires) 
 void Firewall::try_out(const FirewallPolicy& policy, const Wires::Found& wires) {
   compile_table(firewall_rules(0, policy, wires, may_clear_marks()),
                 "install the firewall for " + policy.tun + ", which needs CAP_NET_ADMIN and nftables");
+}
+
+void Firewall::remove_saved_tables() const {
+  for (const std::string& table : {"tallymesh_" + tun_, "next_hops_" + tun_})
+    remove_table(table, "remove the outdated nftables table " + table);
 }
 
 void Firewall::admit_detours(const std::vector<Interface>& interfaces) {

@@ -20,6 +20,10 @@ class Firewall {
   // What it must do without here, in words, if anything.
   static std::string shortcoming();
 
+  // A ruleset that was saved beside 0.2.0 brings back that version's tables whenever it is loaded, with the wires of
+  // that day.
+  void remove_saved_tables() const;
+
   // Lets the host hear from sources that it reaches through the mesh only while a port has no carrier.
   void admit_detours(const std::vector<Interface>& interfaces);
 
@@ -29,6 +33,7 @@ class Firewall {
   static bool is_warning(Bytes packet);
 
  private:
+  std::string tun_;
   unsigned device_;
   LockedTable table_;
   bool clears_marks_;

@@ -66,6 +66,7 @@ void HostGuard::keep_looking() {
         raise_alarms(seen.doubts);
         asio::post(thread_, [this, names = sessions_()] { in_session_ = names; });
       });
+      firewall_.remove_saved_tables();
       is_failing_ = false;
     } catch (const std::exception& error) {
       if (!std::exchange(is_failing_, true)) asio::post(loop_, std::bind(alarm_, std::string(error.what())));

@@ -36,13 +36,18 @@ void LearnedRoutes::poll(Instant now, const DaemonConfig& config, Router& router
   }
   next_look_ = now + 1s;
   config.learn_routes ? learn(router) : egresses_.clear();
-  if (!is_stale_ && !is_unsaved_) return;
-  is_busy_ = true;
-  asio::post(thread_, [this, is_stale = std::exchange(is_stale_, false), egresses = egresses_,
-                       self = router.certificate(), neighbors = config.neighbors] {
-    if (is_stale) route(egresses, self, neighbors);
+  if (std::exchange(is_stale_, false)) {
+    is_busy_ = is_unsaved_ = true;
+    asio::post(thread_, [this, egresses = egresses_, self = router.certificate(), neighbors = config.neighbors] {
+      route(egresses, self, neighbors);
+      is_busy_ = false;
+    });
+  }
+  if (is_saving_ || !(std::exchange(is_unsaved_, false) || has_save_failed_)) return;
+  is_saving_ = true;
+  asio::post(disk_thread_, [this, egresses = egresses_] {
     save(egresses);
-    is_busy_ = false;
+    is_saving_ = false;
   });
 }
 
@@ -98,9 +103,10 @@ void LearnedRoutes::save(const Egresses& egresses) try {
     text += "\n";
   }
   text.empty() ? void(std::filesystem::remove(file_)) : write_file(file_, text, {.durable = true});
-  is_unsaved_ = false;
+  has_save_failed_ = false;
 } catch (const std::system_error& error) {
-  if (!is_unsaved_.exchange(true)) write_log(LogLevel::warn, {{"event", "routes_unsaved"}, {"detail", error.what()}});
+  if (!has_save_failed_.exchange(true))
+    write_log(LogLevel::warn, {{"event", "routes_unsaved"}, {"detail", error.what()}});
 }
 
 }  // namespace tallymesh

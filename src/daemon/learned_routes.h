@@ -41,9 +41,12 @@ class LearnedRoutes {
   Instant next_look_;
   Instant first_review_;
   bool is_stale_ = false;
+  bool is_unsaved_ = false;
   std::atomic<bool> is_busy_ = false;
-  std::atomic<bool> is_unsaved_ = false;
-  asio::thread_pool thread_{1};  // the kernel may take seconds over many routes
+  std::atomic<bool> is_saving_ = false;
+  std::atomic<bool> has_save_failed_ = false;
+  asio::thread_pool disk_thread_{1};  // a disk may hang
+  asio::thread_pool thread_{1};       // the kernel may take seconds over many routes
 };
 
 }  // namespace tallymesh

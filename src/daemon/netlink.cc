@@ -44,6 +44,20 @@ int change_address(uint16_t type, uint16_t flags, unsigned device, const wire::A
   return answer.empty() ? -1 : visit_messages(answer, [](const nlmsghdr&) {});
 }
 
+std::set<unsigned> ask_for_route(const wire::Address& destination, const wire::Address& source, unsigned flags) {
+  const bool is_ipv4 = wire::is_ipv4(destination);
+  Buffer bytes(8 << 10);
+  nlmsghdr* request = begin_request(bytes, RTM_GETROUTE, 0);
+  auto& header = *static_cast<rtmsg*>(mnl_nlmsg_put_extra_header(request, sizeof(rtmsg)));
+  header.rtm_family = is_ipv4 ? AF_INET : AF_INET6;
+  header.rtm_flags = flags;
+  for (const auto& [type, address] : {std::pair{RTA_DST, &destination}, {RTA_SRC, &source}}) {
+    const Bytes value = Bytes(*address).last(is_ipv4 ? 4 : 16);
+    mnl_attr_put(request, type, value.size(), value.data());
+  }
+  return exchange_with_kernel(bytes).empty() ? std::set<unsigned>() : devices_in_route(*request);
+}
+
 }  // namespace
 
 int visit_messages(Bytes bytes, VisitMessage visit) {
@@ -107,15 +121,12 @@ void remove_address(unsigned device, const wire::Address& address, const std::st
 }
 
 unsigned device_towards(const wire::Address& destination, const wire::Address& source) {
-  const bool is_ipv4 = wire::is_ipv4(destination);
-  Buffer bytes(1024);
-  nlmsghdr* request = begin_request(bytes, RTM_GETROUTE, 0);
-  static_cast<rtmsg*>(mnl_nlmsg_put_extra_header(request, sizeof(rtmsg)))->rtm_family = is_ipv4 ? AF_INET : AF_INET6;
-  for (const auto& [type, address] : {std::pair{RTA_DST, &destination}, {RTA_SRC, &source}}) {
-    const Bytes value = Bytes(*address).last(is_ipv4 ? 4 : 16);
-    mnl_attr_put(request, type, value.size(), value.data());
-  }
-  return exchange_with_kernel(bytes).empty() ? 0 : device_in_route(*request);
+  const std::set<unsigned> devices = ask_for_route(destination, source, 0);
+  return devices.empty() ? 0 : *devices.begin();
+}
+
+std::set<unsigned> all_devices_towards(const wire::Address& destination, const wire::Address& source) {
+  return ask_for_route(destination, source, RTM_F_FIB_MATCH);
 }
 
 }  // namespace tallymesh

@@ -5,6 +5,7 @@
 #include <linux/netlink.h>
 
 #include <functional>
+#include <set>
 #include <string>
 
 #include "wire/ip.h"
@@ -38,5 +39,7 @@ void remove_address(unsigned device, const wire::Address& address, const std::st
 // The index of the device by which this host would now send there, or 0. A source of zeros is left to the kernel.
 // It takes no lock.
 unsigned device_towards(const wire::Address& destination, const wire::Address& source);
+// With those of the route's other next hops, which a hash of the ports may choose.
+std::set<unsigned> all_devices_towards(const wire::Address& destination, const wire::Address& source);
 
 }  // namespace tallymesh

@@ -169,6 +169,11 @@ void commit(const Descriptor& socket, const std::string& table, const std::vecto
   checked(-refusal, what);
 }
 
+void remove_table(const std::string& table, const std::string& what) {
+  const Descriptor socket = open_nftables(what);
+  if (!list_in(socket, table, {NFT_MSG_GETTABLE}, {}, what).empty()) commit(socket, table, {{NFT_MSG_DELTABLE}}, what);
+}
+
 std::vector<Buffer> read_keys(const Descriptor& socket, const std::string& table, const std::string& set,
                               const std::string& what) {
   std::vector<Buffer> keys;

@@ -35,6 +35,9 @@ Descriptor open_nftables(const std::string& what);
 void commit(const Descriptor& socket, const std::string& table, const std::vector<NftMessage>& messages,
             const std::string& what);
 
+// If it is there.
+void remove_table(const std::string& table, const std::string& what);
+
 std::vector<Buffer> read_keys(const Descriptor& socket, const std::string& table, const std::string& set,
                               const std::string& what);
 

@@ -225,8 +225,11 @@ bool is_rule_for_other_table(const nlmsghdr& message) {
   return is_unicast && rule.action == FR_ACT_TO_TBL && rule.table < RT_TABLE_DEFAULT;  // 252 for all over 255
 }
 
-unsigned device_in_route(const nlmsghdr& message) {
-  return message.nlmsg_type == RTM_NEWROUTE ? Attributes(message, sizeof(rtmsg)).number(RTA_OIF) : 0;
+std::set<unsigned> devices_in_route(const nlmsghdr& message) {
+  std::set<unsigned> devices;
+  if (message.nlmsg_type == RTM_NEWROUTE)
+    for_each_hop(Attributes(message, sizeof(rtmsg)), [&](unsigned by, const auto&...) { devices.insert(by); });
+  return devices;
 }
 
 bool is_about_device(const nlmsghdr& message, unsigned device) {

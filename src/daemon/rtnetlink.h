@@ -4,6 +4,8 @@
 #include <absl/container/flat_hash_set.h>
 #include <linux/netlink.h>
 
+#include <set>
+
 #include "daemon/kernel_routes.h"
 
 namespace tallymesh {
@@ -30,8 +32,8 @@ std::optional<wire::Address> place_in_ipv6_dump(const nlmsghdr& message);
 // Of a policy rule: whether it leads to a table that a host has none for by default.
 bool is_rule_for_other_table(const nlmsghdr& message);
 
-// Of the answer to a question for one route: its device's index, or 0 if the answer is an error.
-unsigned device_in_route(const nlmsghdr& message);
+// Of the answer to a question for one route: its devices' indexes, or none if the answer is an error.
+std::set<unsigned> devices_in_route(const nlmsghdr& message);
 
 // Whether that device has changed, or has lost an address.
 bool is_about_device(const nlmsghdr& message, unsigned device);

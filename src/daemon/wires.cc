@@ -15,6 +15,11 @@ namespace {
 
 bool fits_a_rule(unsigned char c) { return std::isgraph(c) && c != '"' && c != '\\' && c != '*'; }
 
+bool lacks_address_for(const FirewallPolicy& policy, const std::string& neighbor) {
+  const auto source = policy.sources.find(neighbor);
+  return is_foreign_address(source == policy.sources.end() ? policy.listen.address : source->second);
+}
+
 }  // namespace
 
 std::vector<Endpoint> far_ends_of_bundles(const DaemonConfig& config) {
@@ -93,17 +98,24 @@ Wires::Found Wires::look(const FirewallPolicy& policy, const std::vector<Interfa
     std::string routed_by = device_name(device_of_link(policy, name));
     if (routed_by == policy.tun) routed_by.clear();
     if (const std::string doubt = doubt_about(address, way, routed_by, interfaces); !doubt.empty()) {
-      if (!routed_by.empty()) found.devices.insert(routed_by);
+      // Until a wire has its address, the way to its neighbour falls to the default route, which may be the customers'.
+      const bool is_yet_to_come = !in_session.contains(name) && lacks_address_for(policy, name);
+      if (!routed_by.empty() && !is_yet_to_come) {
+        found.devices.insert(routed_by);
+        for (const unsigned other : all_devices_towards(address, source_of_link(policy, name)))
+          found.devices.insert(device_name(other));
+      }
       found.doubts[name] = fmt::format(
-          "{} is {}. So its wire is not known, and nothing from the mesh may leave by a device that leads there. List "
-          "the "
-          "devices that carry links and no customers in 'underlay_devices', or write [] there if customers share them "
-          "all",
+          "{} is {}. So its wire is not known, and nothing from the mesh may leave by a device that may carry that "
+          "link. "
+          "List the devices that carry links and no customers in 'underlay_devices', or write [] there if customers "
+          "share them all",
           name, doubt);
     }
   }
   ways_ = std::move(ways);
   found.devices.erase(policy.tun);
+  found.devices.erase("");  // the name of an index that no device has
   find_indexes(found);
   return found;
 }

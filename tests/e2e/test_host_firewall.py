@@ -1,4 +1,5 @@
 """The host's own firewall is flushed, saved and loaded beside the router's."""
+import json
 import select
 import socket
 from collections.abc import Iterator
@@ -6,11 +7,12 @@ from pathlib import Path
 
 import pytest
 from namespaces import Host, eventually, needs_root
-from plain_mesh import Mesh, Router, Stream
+from plain_mesh import ROOT, Mesh, Router, Stream
 from test_egress_host import settle
 
 pytestmark = needs_root
 STRANGER = "203.0.113.9"
+LOCKED = "tallymesh_tally0_locked "
 OWN = "table inet own { chain c { type filter hook input priority 0; tcp dport 23 drop; }; }"
 
 
@@ -48,12 +50,17 @@ def assert_stranger_is_refused(pair: Mesh, after: str) -> None:
             into.recv(100, socket.MSG_DONTWAIT)
 
 
+def as_json(verb: str, kind: str, **fields: object) -> str:
+    """Only so can nft name the router's table."""
+    return json.dumps({"nftables": [{verb: {kind: {"family": "inet", **fields}}}]})
+
+
 @pytest.mark.parametrize("change", [
     "flush ruleset",
-    "flush chain inet tallymesh_tally0_locked sources",
-    "insert rule inet tallymesh_tally0_locked sources accept",
-    "add table inet tallymesh_tally0_locked { flags dormant; }; delete table inet tallymesh_tally0_locked",
-    '{"nftables": [{"delete": {"table": {"family": "inet", "name": "tallymesh_tally0_locked "}}}]}',
+    as_json("flush", "chain", table=LOCKED, name="sources"),
+    as_json("insert", "rule", table=LOCKED, chain="sources", expr=[{"accept": None}]),
+    as_json("add", "table", name=LOCKED, flags=["dormant"]),
+    as_json("delete", "table", name=LOCKED),
 ])
 def test_no_other_program_can_change_the_rules(pair: Mesh, change: str) -> None:
     before = rules_of(pair["a"])
@@ -119,3 +126,11 @@ def test_tables_that_a_crash_has_left_go_with_the_next_run(pair: Mesh) -> None:
     eventually(lambda: "next_hops" not in a.host.run("nft list tables"), "the second table to go")
     a.process.terminate()
     assert a.process.wait(30) == 0 and a.host.run("nft list tables") == "table inet own\n"
+
+
+def test_tables_that_were_saved_beside_0_2_0_go_each_time_that_they_are_loaded(pair: Mesh) -> None:
+    a = pair["a"]
+    before = rules_of(a)
+    for _ in range(2):
+        a.host.run(f"nft -f {ROOT}/tests/data/ruleset-a01601c2.nft")
+        eventually(lambda: rules_of(a) == before, "the outdated rules to go")

@@ -72,3 +72,24 @@ def test_a_customer_gets_such_a_packet_once_and_as_it_was(mesh: Mesh) -> None:
                 out.sendto(packet := udp(b.address, "10.1.7.2", word, ttl=9), ("10.1.7.2", 0))
                 arrived = into.recv(100)
                 assert (arrived[1], arrived[8], arrived[12:]) == (0, 8, packet[12:])
+
+
+@pytest.mark.parametrize(
+    "version, of_b, stranger, service",
+    [(4, "10.2.0.1", "203.0.113.9", "10.1.0.200"), (6, "2001:db8:2::1", "3fff::9", "2001:db8:1::200")],
+)
+def test_a_transparent_proxy_hears_only_what_the_host_may(
+    mesh: Mesh, version: int, of_b: str, stranger: str, service: str
+) -> None:
+    a, b, c = mesh
+    match = f"{'ip6' if version == 6 else 'ip'} daddr {service}"
+    chain = f"type filter hook prerouting priority mangle; {match} mark set 1;"
+    a.host.run(f"nft 'table inet own {{ chain m {{ {chain} }}; }}'")
+    a.host.run(f"ip -{version} rule add fwmark 1 table 9; ip -{version} route add local default dev lo table 9")
+    heard = tally(a.host, "input", match)
+    send_through(a, c, udp(of_b, service, b"forged"))
+    send_through(a, b, udp(stranger, service))
+    send_through(a, b, udp(of_b, service, ports=(49152, 7475)))
+    assert heard() == 0
+    send_through(a, b, udp(of_b, service, b"honest"))
+    assert heard() > 0

@@ -3,9 +3,10 @@ from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
+from known_bug import known_bug
 from namespaces import eventually, needs_root
 from plain_mesh import BIN, Mesh, Router
-from test_egress_host import send_through, tally, udp
+from test_egress_host import customer_of, send_through, settle, tally, udp
 
 pytestmark = needs_root
 
@@ -116,3 +117,53 @@ def test_the_check_warns_of_a_listed_device_that_is_a_bridges_port(pair: Mesh) -
     pair.entry("a")["settings"] = {"underlay_devices": ["to-b"]}
     pair.keygen()
     assert "names to-b, which belongs to br0" in check(pair["a"])
+
+
+def delivered_beside_a_late_wire(tmp_path: Path, over_ipv6: list[str], more: str = "") -> int:
+    with Mesh(tmp_path, {"a-c": 1, "a-b": 1}, over_ipv6=over_ipv6) as mesh:
+        a, c, _ = mesh
+        arrived = tally(customer_of(mesh, a, "10.1.7"), "prerouting", "udp dport 4784")
+        a.host.run("sysctl -qw net.ipv4.ip_forward=1; ip address flush to-b")
+        a.host.run("ip route add default via 10.1.7.2; ip route add default via fe80::2 dev c10.1.7")
+        a.host.run(more)
+        mesh.keygen()
+        a.start()
+        c.start()
+        settle(a, c)
+        send_through(a, c, udp(c.address, "10.1.7.2"))
+        return int(arrived())
+
+
+@pytest.mark.parametrize("over_ipv6", [[], ["a-b"]], ids=["ipv4", "ipv6"])
+def test_a_wire_that_has_yet_to_get_its_address_does_not_shut_the_default_route(tmp_path, over_ipv6):
+    assert delivered_beside_a_late_wire(tmp_path, over_ipv6) > 0
+
+
+def test_nor_does_it_if_its_link_leaves_from_an_address_on_lo(tmp_path: Path) -> None:
+    count = delivered_beside_a_late_wire(tmp_path, [], "ip address add 198.18.2.1 dev lo")
+    with known_bug("late-wire-shuts-the-uplink"):
+        assert count > 0
+
+
+def test_a_link_that_comes_up_without_its_address_is_guarded(pair: Mesh) -> None:
+    a, b = pair
+    behind_a_gateway(pair)
+    pair.description["links"][0]["addresses"][0] = "203.0.113.1"
+    b.host.run("ip route add 203.0.113.1 via 198.18.1.1")
+    chain = "type filter hook prerouting priority raw; ip daddr 203.0.113.1 ip daddr set 198.18.1.1;"
+    a.host.run(f"nft 'table ip own {{ chain c {{ {chain} }}; }}'")
+    pair.start()
+    eventually(lambda: leaked(pair) == 0, "the firewall's next look")
+
+
+@pytest.mark.parametrize("gateway", ["198.18.1.2", "198.18.9.2"])
+def test_each_device_of_a_multipath_route_to_a_neighbour_is_guarded(pair: Mesh, gateway: str) -> None:
+    a, b = pair
+    behind_a_gateway(pair)
+    a.host.cable("second", ["198.18.9.1/24"], b.host, "second", ["198.18.9.2/24"])
+    a.host.run("ip route add 192.0.2.1 nexthop via 198.18.1.2 nexthop via 198.18.9.2")
+    a.host.run(f"ip route replace 192.0.2.0/24 via {gateway}")
+    pair.start()
+    count = tally(a.host, "postrouting", "udp dport 4784")
+    send_through(a, b, udp(b.address, "192.0.2.9"))
+    assert count() == 0

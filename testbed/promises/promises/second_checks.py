@@ -261,8 +261,9 @@ def slow_disk_costs_nothing(r: Record) -> Cases:
 
 @further
 def egress_guards_its_wires(r: Record) -> Cases:
-    for request in r.requests("egress"):
-        yield bool(re.search(r"packets 5 bytes \d+ drop", request["out"])), "the firewall did not count the five pings"
+    for tries, request in enumerate(r.requests("egress"), 1):  # its counts outlast a flush
+        counted = re.search(rf'packets {5 * tries} bytes \d+ drop comment "would fill', request["out"])
+        yield bool(counted), "the firewall did not count the five pings"
 
 
 @further
