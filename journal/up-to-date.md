@@ -43,3 +43,5 @@ Each demanded that a router vouches although it was stopped, or runs although it
 | `AnEmptyDiskTwoHopsFromOneThatWasKept` | The kept router is cut off for those 5 s, in place of being stopped. The same checks |
 | `test_behind.py -k until_it_meets_the_mesh` | Four routers of seven come back, in place of one. The same checks |
 | `test_own_keys.py`, the wiped router after a rotation with a gap | It must be `catching_up`, with the alarm and no seal |
+
+**Second reader.** Read each edit above, and those of `mark.pml` and its test. No check was dropped. The three that stopped a router demanded that it vouch unheard, which is the bug, and `…ThatWasStoppedForAMoment` now pins what that costs. Eight real routers of nine were upgraded from a01601c2. All were then paused, killed, rebooted or wiped at once, 28 times, with at least five marks kept. They always sealed again without the operator.

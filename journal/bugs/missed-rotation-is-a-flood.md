@@ -11,3 +11,5 @@
 **Test.** `ARouterThatRefusesHundredsOfOrders.*` was seen to fail before the fix. `ARouterThatRefusesHundredsOfRecords.*` fails with the libraries of a01601c2.
 
 **Cost.** A neighbour that floods forged orders keeps its link up to a minute longer. Checking them takes no more than its 6% of a core.
+
+**Second reader.** Let the router run on through the rotation and the 250 orders, in sessions over a minute old. No link was called `lossy`, and from 6 s after the reload no packet was lost.

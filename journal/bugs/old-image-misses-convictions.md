@@ -13,3 +13,5 @@
 **Cost.** A liar can keep a rebooted router from sealing, if that has no way round it to most of its partition. A router that starts beside one waits 3 s.
 
 **Second reader.** Unchanged, the tester's script breaks before its check: its bare `tally key rotate` names no router, and now exits with 2. With four routers' sockets in `TALLY_SOCKET` and no other change, the rotation goes through and the script holds. That is as strict: the folder is the latest, so the list is the same, and the image is still older than the rotation.
+
+Another gave the old image a leaf, and found two more ways to such a seal: [old-image-sees-a-small-mesh](old-image-sees-a-small-mesh.md) and [leaf-behind-an-old-image](leaf-behind-an-old-image.md). The edited test in `test_own_keys.py` is stricter than before.

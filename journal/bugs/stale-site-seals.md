@@ -1,7 +1,7 @@
 # stale-site-seals: running routers that missed a rotation seal without a verdict that they refuse
 
 **State:** tried and failed.
-**Known issue:** If routers run on with an old `operator.pub`, have a running neighbour that lacks the newer verdicts too, and are joined to the rest of the mesh through at most `f` routers, they raise an alarm, but they and those behind them seal and answer without verdicts that rest on the new key.
+**Known issue:** If routers run on with an old `operator.pub`, have a running neighbour that lacks the newer verdicts too, and are joined to the rest of the mesh through at most `f` routers, they raise an alarm, but they and those behind them seal and answer without verdicts that rest on the new key; so do two running neighbours behind such a router that waits.
 
 **How it showed.** It is the limit of the fix for [old-image-misses-convictions](old-image-misses-convictions.md), and was found in writing that.
 
@@ -11,4 +11,4 @@
 
 **A fix to try.** At a rotation the old key could sign the new one, and routers could show that to their neighbours as a reason to wait. No liar could forge it.
 
-**Test.** `ARunningSiteWithAnOldOperatorsKey.*` is expected to fail with one link to the mesh, and holds with two.
+**Test.** `ARunningSiteWithAnOldOperatorsKey.*` is expected to fail with one link to the mesh, and holds with two. `ARunningSiteBehindAnOldImage.*` is expected to fail too.

@@ -138,3 +138,18 @@ def test_a_router_that_ran_alone_stops_answering_once_a_reload_says_that_the_mes
     answer = tally("explain", *mesh.sockets("n"), check=False)
     assert "No verdict" not in answer.stdout
     assert answer.returncode != 0 and mesh.status("n")["state"] == "catching_up"
+
+
+def test_a_second_restart_does_not_make_a_store_whole_that_has_lost_a_disowned_pardon(mesh):
+    stolen = shutil.copytree(mesh.keys, mesh.folder / "stolen")
+    mesh.kill("e")
+    pardon = json.loads(tally("keygen", "--replace", "e", "--out", stolen, "--json").stdout)["pardon"]
+    tally("pardon", "--file", pardon, *mesh.sockets(*"abc"))
+    tally("key", "rotate", "--keys", mesh.keys, "--disown", *mesh.sockets(*"abc"))
+    for name in "abcdxy":
+        mesh.kill(name)
+    for _ in range(2):
+        for name in "ab":
+            mesh.install(name)
+        wait_until(lambda: mesh.status("a")["links_up"] == 1)
+        assert mesh.status("a")["state"] == "catching_up"

@@ -13,6 +13,7 @@ using testing::HasSubstr;
 
 // Five routers, and a site of three that hangs on e.
 constexpr const char* kWithASite = "ab bc cd de ea ac ef fg gh hf";
+constexpr const char* kWithALeaf = "ab bc cd de ea ac ef fg";
 constexpr const char* kConviction = "convicted:z";
 
 // By witnesses, and with certificates that only the operator's latest key has signed.
@@ -128,6 +129,20 @@ TEST(ARouterThatWasStopped, GivesNoHistoryToEmptyDisksThatAreMostOfTheMesh) {
   EXPECT_EQ(yard.running("defgh"), "h");
 }
 
+// No map has the certificates of that conviction, so g cannot complete an abridged copy.
+TEST(AnEmptyDiskBehindAnother, NeverRunsWithoutAConvictionThatIsOnItsWay) {
+  Yard yard(kWithALeaf);
+  convict(yard);
+  yard.wipe("fg");
+  yard.cut_off = "fg";
+  yard.start("fg");
+  yard.run(3s);
+  yard.cut_off.clear();
+  for (Duration time{}; time < 5s && yard.running("g").empty(); time += kPollPeriod) yard.run(kPollPeriod);
+  EXPECT_EQ(yard.running("g"), "g");
+  EXPECT_TRUE(yard.holds('g', kConviction));
+}
+
 TEST(AMeshThatWasPausedAsAWhole, VouchesAgainThoughOneRouterStaysOff) {
   Yard yard(kWithASite);
   yard.stop("h");
@@ -207,6 +222,37 @@ TEST_P(AnOldOperatorsKey, KeepsAllThatLackAVerdictWaitingThroughRestartsUntilItI
   for (const char name : yard.names) EXPECT_TRUE(yard.holds(name, kConviction)) << name;
 }
 
+// The routers whose certificates the latest key has signed, and whether the leaf restarts.
+class AGatewayFromAnOldImage : public testing::TestWithParam<std::tuple<std::string, bool>> {};
+INSTANTIATE_TEST_SUITE_P(Maps, AGatewayFromAnOldImage, testing::Combine(testing::Values("", "abcd"), testing::Bool()));
+
+TEST_P(AGatewayFromAnOldImage, WaitsAndSoDoesItsLeafThatHasAHistory) {
+  const auto [recertified, does_leaf_restart] = GetParam();
+  Yard yard(kWithALeaf);
+  for (const char name : recertified) {
+    pb::Signed& certificate = yard[name].config.certificate;
+    certificate = wire::certify(wire::peek<pb::Certificate>(certificate).value(), verdict::kOperator);
+  }
+  yard.wipe(yard.names);
+  yard.start(yard.names);
+  yard.run(5s);
+  ASSERT_EQ(yard.running(yard.names), yard.names);
+  yard.wipe("f");
+  convict(yard);
+  if (does_leaf_restart) yard.start("g");
+  give_old_key(yard, "f");
+  for (const char name : {'f', 'g'}) yard[name].seals = 0;
+  yard.run(10s);
+  EXPECT_EQ(yard.running(yard.names), "abcde");
+  for (const char name : {'f', 'g'}) {
+    EXPECT_EQ(yard[name].seals, 0) << name;
+    EXPECT_THAT(yard[name].alarms, Contains(HasSubstr("refused records"))) << name;
+  }
+  give_latest_key(yard, "f");
+  EXPECT_EQ(yard.running(yard.names), yard.names);
+  EXPECT_TRUE(yard.holds('g', kConviction));
+}
+
 TEST(ARouterThatRefusesARecord, NamesItsSendersAndGoesOnAtTheOperatorsWordUntilItRefusesAnother) {
   Yard yard(kWithASite);
   give_old_key(yard, "d");
@@ -266,6 +312,15 @@ TEST(ARunningSiteWithAnOldOperatorsKey, SealsNothingWithoutWhatItRefuses) {
   EXPECT_EQ(sealers_in_a_site_with_an_old_key(kWithASite + std::string(" dg")), "");
   const std::string sealers = sealers_in_a_site_with_an_old_key(kWithASite);
   known_bug("stale-site-seals", [&] { EXPECT_EQ(sealers, ""); });
+}
+
+TEST(ARunningSiteBehindAnOldImage, SealsNothingWithoutWhatItsGatewayRefuses) {
+  Yard yard(kWithASite);
+  yard.wipe("f");
+  convict(yard);
+  give_old_key(yard, "f");
+  EXPECT_EQ(yard.running("f"), "");
+  known_bug("stale-site-seals", [&] { EXPECT_EQ(yard.running("gh"), ""); });
 }
 
 TEST(ALiarThatForgesTheOperatorsSignature, CostsNoEpochAndKeepsNobodyFromCatchingUp) {

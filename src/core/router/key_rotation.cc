@@ -106,7 +106,11 @@ size_t KeyRotation::load_ledger(const wire::OperatorKey& given, const std::map<s
   for (const auto& [name, value] : stored) {
     pb::Record record;
     if (key.disowned().empty() || !wire::parse(record, as_bytes(value)) || !rests_on_disowned(record, key)) continue;
-    (rest ? *rest : rest.emplace(stored)).erase(name);
+    if (!rest) {  // before the first erasure, or the mark would prove the store whole at the next start
+      rest.emplace(stored).emplace(verdict::Ledger::kTornKey, "1");
+      ledger_.store_aside(verdict::Ledger::kTornKey, "1");
+    }
+    rest->erase(name);
     ledger_.store_aside(name, "");
   }
   const size_t damaged = rest ? ledger_.load(*rest) : ledger_.load(stored, is_whole);

@@ -18,6 +18,16 @@ bool would_change_a_verdict(const verdict::Record& record, const verdict::Record
   return false;
 }
 
+// An old operator.pub refuses certificates too, and then the map ends before the island does.
+size_t largest_island(const routing::Topology& topology, const wire::Self& self) {
+  const std::vector<RouterId> island = routing::joined_to(topology, self.id());
+  const auto is_known = [&](RouterId router) { return topology.certificate(router) != nullptr; };
+  const bool is_all_mapped = std::ranges::all_of(island, [&](RouterId router) {
+    return std::ranges::all_of(topology.node(router).edges, is_known, &routing::Edge::to);
+  });
+  return is_all_mapped ? island.size() : std::max<size_t>(island.size(), self.certificate.mesh_size);
+}
+
 }  // namespace
 
 void Refusals::load(const std::map<std::string, std::string>& stored) {
@@ -68,6 +78,7 @@ bool Refusals::weigh(bool was_absent, bool has_heard_all) {
     const bool may_know = !hears_too_few_ || ledger_sync_.standing_of(link->neighbor()) != pb::Control::NO_HISTORY;
     return may_know && link->state() >= link::State::kHeld && !senders_.contains(link->neighbor());
   });
+  if (hears_too_few_ && !has_witness) return mapped_at_.reset(), true;
   if (senders_.empty()) return is_in_doubt_ && !has_heard_all && (was_absent || !has_witness);
   if (!has_witness) return mapped_at_.reset(), true;
   // A router that is running must lose no epoch to a liar. One that waits anyway first sees where its witness lies.
@@ -91,7 +102,7 @@ void Refusals::survey() {
     if (at != self_.id()) blockers.insert(at);
   }
   blockers_.assign(blockers.begin(), blockers.end());
-  hears_too_few_ = 2 * heard.size() < routing::joined_to(topology_, self_.id()).size();
+  hears_too_few_ = !border.empty() && 2 * heard.size() < largest_island(topology_, self_);
   is_certain_ = verdict::need_more_than(ledger_.f(), border);
   was_certain_ &= 2 * heard.size() <= self_.certificate.mesh_size;
 }

@@ -2,8 +2,9 @@
 // is out of date. The record cannot show which. But a true one would come over every link, and a forgery only from its
 // maker. So a link on which one was refused counts as carrying no records, and routers advertise such links.
 //
-// A router may lack a verdict if it has no other link, or f liars cannot account for those links. One without a history
-// must also hear half of its island, so a liar can hold up only such a router, and only if there is no way round it.
+// A router may lack a verdict if it has no other link, or f liars cannot account for those links. Unless it and a
+// neighbour have histories, it must also hear half of its island. A liar can hold up no other, and none with a way
+// round it.
 #pragma once
 
 #include "routing/flooding.h"
