@@ -41,3 +41,10 @@ Of the first 100 seeds, four failed:
 
 - Two showed a fault. A pardon lifted a conviction, and other witnesses drew it anew one write later. The lifting was used up in that gap, so the conviction later lapsed.
 - Two were the test's own. It demanded that a restart convicts nobody more. But a restart also reads the grounds of findings that another has replaced, and may rightly draw more from them.
+
+**Second reader.** The proof holds. Any routers that explain what is left without x explain all of H once the one taken is added, so they are more than g - 1.
+Only accusations without x are dropped, so the claim keeps its place, and the certificates' `f` cannot rise. And if at most `f` are compromised, they explain every true accusation, so `lowest_f_naming` never goes above `f`.
+Both checkers take only the fewest that explain the file, as the proof needs.
+
+The edited tests are as strict. `test_verdicts.py` refuses format 3 where it refused 2; `keeper.h` and `test_namesakes.py` do the same for their old callers.
+On real processes, stores of a01601c2 with a lifted, a lapsed and an upheld conviction said the same after the upgrade.

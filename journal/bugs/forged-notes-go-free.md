@@ -11,3 +11,5 @@
 **Test.** `ADropperThatForgesANoteOnEveryReport.IsAccused` failed among 70 routers before the fix, and passed among 10. Two tests of `AShortReport` demanded that the report be void. They now demand that the false or damaged part, and only that, is not believed.
 
 **Cost.** Four bytes for each note in a mesh of over 64 routers, and a new version of the protocol.
+
+**Second reader.** The two edited tests of `AShortReport` are as strict: every changed bit and every cut still loses the report or a note, and no note in another's name is believed. The dissector's and the version's tests changed only in their bytes.

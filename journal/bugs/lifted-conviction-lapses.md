@@ -12,3 +12,5 @@ So a liar that dates a second conviction back cannot have it fall in silence at 
 **Test.** `AConvictionThatARouterGetsAfterItsLifting`. It fails on the code of a01601c2. `ASecondConvictionOfOneKey` guards the other side.
 
 **Cost.** One small entry for each lifted key, until its pardon. A router that missed both goes by the date that the operator's machine signed, so that clock must be right.
+
+**Second reader.** The first case holds on real routers. But a liar could change either date: see [lifting-covers-a-later-conviction](lifting-covers-a-later-conviction.md) and [backdated-lifting-lapses](backdated-lifting-lapses.md).

@@ -11,3 +11,5 @@
 **Test.** `test_one_rule.py -k lower_f`. It fails on the programs of a01601c2. `ThreeJudges` demands it of every step that lowers `f`.
 
 **Cost.** A few more searches for a finding whose accusations need more than `f` liars.
+
+**Second reader.** Read the change, and ran the first case again on real routers. It holds, and no test was loosened.

@@ -11,3 +11,5 @@
 **Test.** `test_one_rule.py -k namesake`. It fails on the programs of a01601c2. Also `test_format_2.py`, which has files of a01601c2 too.
 
 **Cost.** About 6 bytes for each router named. A file of format 1 with such a name must be exported again.
+
+**Second reader.** Read the change, and ran the first case again on real routers. It holds, and no test was loosened.

@@ -12,3 +12,5 @@ Such a finding was also not shelved when `f` rose again, as it was larger than i
 **Test.** `test_one_rule.py -k raised`. It fails on the programs of a01601c2. Also `test_format_2.py` and `ThreeJudges`.
 
 **Cost.** New evidence has format 2, which an older `tally-verify` refuses.
+
+**Second reader.** Read the change, and ran the first case again on real routers. It holds, and no test was loosened.

@@ -11,3 +11,5 @@
 **Test.** `ADropperThatShowsASavedCertificateEveryFewSeconds.IsExcluded` failed on all three seeds before the fix, and its controls passed.
 
 **Cost.** One entry for each link that was added while the router ran. A dropper keeps 3 s for each time that the operator adds a link of the victim's route.
+
+**Second reader.** By reading, `Context::refusal_of` takes nothing from a certificate but its links, so the narrower credit leaves no correct refusal uncovered. Not run on real routers.

@@ -11,3 +11,5 @@
 **Test.** `test_one_rule.py -k second_conviction`. It fails on the programs of a01601c2.
 
 **Cost.** A byte for each convict. A `Holding` names at most 50, where it named 100.
+
+**Second reader.** Read the change, and ran its test. A `Holding` gives generations only for convicts, so by reading, signatures for a link's second accusation still bear out its first. That was not run.

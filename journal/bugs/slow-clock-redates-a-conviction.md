@@ -11,3 +11,5 @@
 **Test.** `AConvictionOrPardon.KeepsItsDate…`, in tests/core/misdated_test.cc. It fails on the code of a01601c2.
 
 **Cost.** None.
+
+**Second reader.** Read the change, and ran the first case again on real routers. It holds, and no test was loosened.

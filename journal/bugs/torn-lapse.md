@@ -11,3 +11,5 @@
 **Test.** `ANoteOfAConviction`, in tests/core/lapses_test.cc. `…WhicheverByteOfItsNoteIsTorn` and `…LapsesIfItsFirstStartHasAHigherF` fail on the code of a01601c2.
 
 **Cost.** Each start reads the shelved findings once more.
+
+**Second reader.** By reading, no note is made again from a finding that only waited, that was only offered, or that dead keys made. On real processes, a conviction that was lifted under a01601c2 did not lapse at the upgrade.

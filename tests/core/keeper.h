@@ -178,6 +178,7 @@ class Keeper final : Ledger::Listener {
   void on_pardoned(RouterId) override { ++pardons; }
   bool is_level() const override { return !is_behind; }
   void on_too_many_faulty() override { ++alarms; }
+  void on_finding_too_large(const Route&, size_t) override { ++alarms; }
   const wire::Certificate* certificate_of(RouterId router) const override {
     static std::map<RouterId, wire::Certificate> known;
     if (number(router) >= kRouters) return nullptr;

@@ -212,6 +212,49 @@ TEST(AConvictionThatARouterGetsAfterItsLifting, LapsesOnlyIfItIsTheLaterOfTheTwo
   }
 }
 
+TEST(AConvictionThatARouterGetsAfterItsLifting, DoesNotLapseBecauseALiarHasDatedTheLiftingBack) {
+  Keeper keeper;
+  pb::Record lifting = ruling({}, {{kConvict, 1}}, kNow + 10);
+  lifting.set_epoch(kNow - 60);
+  keeper.keep(lifting);
+  convict_by(keeper, {2, 3, 4});
+  keeper.ledger.set_f(3);
+  keeper.flush();
+  EXPECT_THAT(lapsed_at(keeper), IsEmpty());
+}
+
+TEST(AConvictionThatIsDatedBeforeALifting, LapsesIfTheRouterHadSealedWithTheLiftingAlone) {
+  for (const bool has_sealed : {false, true}) {
+    Keeper keeper;
+    if (has_sealed) keeper.ledger.epochs().resume(kNow);
+    keeper.keep(ruling({}, {{kConvict, 1}}, kNow + 10));
+    keeper.run(20);
+    Keeper restarted;
+    restart(restarted, keeper.disk);
+    for (Keeper* one : {&keeper, &restarted}) {
+      convict_by(*one, {2, 3, 4});
+      one->keep(pardon(2));
+      EXPECT_EQ(lapsed_at(*one), std::vector<std::string>(has_sealed, "b"));
+    }
+  }
+}
+
+TEST(AConvictionThatWasLiftedBeforehand, IsNotLapsedHoweverLongItStoodOrWaited) {
+  for (const bool waits : {false, true}) {
+    Keeper keeper;
+    keeper.ledger.epochs().resume(kNow);
+    keeper.ledger.set_doubts_witnesses(waits);
+    convict_by(keeper, {2, 3, 4});
+    keeper.keep(ruling({}, {{kConvict, 1}}, kNow + 10));
+    keeper.run(20);
+    keeper.ledger.set_doubts_witnesses(false);
+    keeper.ledger.on_stored(keeper.ledger.last_ticket());
+    ASSERT_THAT(keeper.ids(), ElementsAre("convicted:b"));
+    keeper.keep(pardon(2));
+    EXPECT_THAT(lapsed_at(keeper), IsEmpty());
+  }
+}
+
 TEST_P(AFallenConviction, IsLapsedOrCountedAsDamageWhicheverByteOfItsNoteIsTorn) {
   const auto note = std::ranges::find_if(keeper.disk, [](const auto& entry) { return Lapses::is_note(entry.first); });
   ASSERT_NE(note, keeper.disk.end());

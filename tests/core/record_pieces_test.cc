@@ -4,6 +4,7 @@
 #include <gmock/gmock.h>
 
 #include "core/keeper.h"
+#include "known_bug.h"
 
 namespace tallymesh::verdict {
 namespace {
@@ -54,6 +55,27 @@ TEST(TheLargestConviction, IsDrawnAndCrossesALink) {
     ASSERT_TRUE(receiver.add(message.record().piece()));
   }
   EXPECT_EQ(neighbor.ids(), keeper.ids());
+}
+
+// b is accused between every two of 17 routers, so it takes 16 others to explain that, and 15 without any one segment.
+TEST(AConvictionThatNeedsMoreAccusationsThanALinkCarries, RaisesOneAlarm) {
+  Keeper keeper;
+  keeper.ledger.set_f(15);
+  for (uint8_t first = 2; first < 19; ++first) {
+    for (uint8_t last = first + 1; last < 19; ++last) {
+      pb::Record record = segment_accusation({first, 1, last});
+      for (pb::Signed& certificate : *record.mutable_accusation()->mutable_certificates()) {
+        pb::Certificate terms = wire::peek<pb::Certificate>(certificate).value();
+        terms.set_site(std::string(3000, 's'));
+        certificate = wire::certify(terms, kOperator);
+      }
+      ASSERT_FALSE(keeper.ledger.submit(record, RouterId{0}));
+    }
+  }
+  keeper.flush();
+  keeper.keep(pardon(20));  // so that it tries again
+  EXPECT_EQ(keeper.alarms, 1);
+  known_bug("finding-too-large", [&] { EXPECT_THAT(keeper.ids(), testing::Contains("convicted:b")); });
 }
 
 TEST(PiecesWithoutAnEnd, AreDroppedOnceTheyAreMoreThanAnyRecord) {

@@ -6,7 +6,7 @@ from pathlib import Path
 
 from labs import BIN, tally, wait_until
 from plain_mesh import ask
-from small_mesh import SmallMesh, mesh  # noqa: F401
+from small_mesh import SmallMesh, mesh, pb  # noqa: F401
 from test_proven_blame import view_of
 
 
@@ -93,6 +93,18 @@ def test_a_pardon_that_lifts_a_conviction_by_name_leaves_nothing_lapsed(mesh: Sm
     mesh.await_blame("accused:a:y", "accused:b:y")
     await_lapsed(mesh)
     assert "lapsed" not in (mesh.folder / "d/events.jsonl").read_text()
+
+
+def test_a_lifting_covers_no_later_conviction_although_that_is_dated_back(mesh: SmallMesh) -> None:
+    tally("keygen", "--lift", "y", "--out", mesh.keys)
+    tally("pardon", "--file", ruling_of(mesh), *mesh.sockets("a"))
+    lifting = pb.Pardon.FromString(pb.Signed.FromString(ruling_of(mesh).read_bytes()).body)
+    held_by = max(lifting.epoch, mesh.status("a")["mesh_time"])
+    wait_until(lambda: all((mesh.status(name)["sealed_epoch"] or 0) > held_by for name in "abcd"))
+    mesh.plant("ay", "by", "xy", ahead_s=-600)
+    mesh.await_blame("convicted:y")
+    pardon_x_without_knowing_of_y(mesh)
+    await_lapsed(mesh, "lapsed:y")
 
 
 def test_the_evidence_of_a_pardoned_convict_stays_valid_when_a_witness_gets_a_new_key(mesh: SmallMesh) -> None:

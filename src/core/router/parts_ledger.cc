@@ -83,6 +83,14 @@ void Router::Parts::on_too_many_faulty() {
                                     ledger.f()));
 }
 
+void Router::Parts::on_finding_too_large(const Route& part, size_t accusations) {
+  std::vector<std::string> names;
+  for (const RouterId router : part) names.push_back(router == kAnyRouter ? "*" : topology.name_of(router));
+  journal.note("alarm", fmt::format("{} accusations together name {}, but are too large for one record: only their own "
+                                    "links and segments are excluded",
+                                    accusations, fmt::join(names, "-")));
+}
+
 void Router::Parts::on_pardoned(RouterId router) {
   const wire::Certificate* certificate = topology.certificate(router);
   if (certificate && is_dead_key(router, certificate->generation)) {

@@ -57,7 +57,9 @@ size_t Lapses::load(const std::map<std::string, std::string>& stored, const std:
   for (const Record& finding : findings) {
     const Record::Party& convict = finding.parties[0];
     const std::string name = name_of_note(convict);
-    const bool was_noted = std::erase_if(unread, [&](const std::string& key) { return key.size() == prefix_.size() + name.size() && key.ends_with(name); }) > 0;
+    const bool was_noted = std::erase_if(unread, [&](const std::string& key) {
+                             return key.size() == prefix_.size() + name.size() && key.ends_with(name);
+                           }) > 0;
     if (notes_.contains(prefix_ + name) || (excluded_.voids(finding) && !was_noted)) continue;
     note(finding);
   }
@@ -76,6 +78,18 @@ void Lapses::note(const Record& record) {
   if (earlier != notes_.end() && !earlier->second.is_lifted) return;
   const size_t spent = earlier == notes_.end() ? 0 : earlier->second.liftings;
   write(key, {convict, record.epoch, std::max(spent, excluded_.liftings_of(convict, record.epoch))});
+}
+
+// Nobody signs a conviction's date, so its convict could put it before any lifting that is left unused.
+void Lapses::spend_liftings(const ExcludedSet& sealed) {
+  for (const Record::Party& convict : sealed.lifted_keys()) {
+    if (excluded_.is_dead_key(convict.id, convict.generation) || store_.is_about_to_convict(convict)) continue;
+    const std::string key = prefix_ + name_of_note(convict);
+    const size_t liftings = sealed.liftings_of(convict);
+    const auto noted = notes_.find(key);
+    if (noted == notes_.end() || (noted->second.is_lifted && noted->second.liftings < liftings))
+      write(key, {convict, 0, liftings, true});
+  }
 }
 
 // A pardon that upholds the conviction needs no rule here: it brings the conviction back.

@@ -34,6 +34,8 @@ class Lapses {
   size_t load(const std::map<std::string, std::string>& stored, const std::vector<Record>& findings);
   // Does nothing unless the record is a conviction by witnesses, of a key that has no open note.
   void note(const Record& record);
+  // The router has sealed with these liftings. One that has found no conviction by then is for none that comes later.
+  void spend_liftings(const ExcludedSet& sealed);
   // Ends the notes that the operator has settled, and finds which of the others have lapsed. True if that has changed.
   bool review();
   const Lapsed& lapsed() const { return lapsed_; }

@@ -47,7 +47,9 @@ uint64_t Ledger::store_note(const std::string& key, const std::string& value) {
 
 bool Ledger::is_about_to_convict(const Record::Party& convict) const {
   return std::ranges::any_of(pending_, [&](const Pending& one) {
-    return one.record.convicts_by_witnesses() && one.record.parties[0] == convict && !excluded_.voids(one.record);
+    const Record::Party& named = one.record.parties[0];
+    return one.record.convicts_by_witnesses() && named.id == convict.id && named.generation == convict.generation &&
+           !excluded_.voids(one.record);
   });
 }
 
