@@ -120,7 +120,7 @@ class MadeUpRouter:
         bits = sum(self.holds(item) << place for place, item in enumerate(items))
         held = bits.to_bytes((len(items) + 7) // 8, "little")
         says = {"serial": 1, "query": sha256(query).digest(), "time_ms": int(1000 * time.time()), "held": held,
-                "convicted": self.convicts}
+                "convicted": self.convicts, "generations": [1] * len(self.convicts)}
         answers = [{"holding": hex_of(forge.sign(forge.pb.Holding(router=one.id, **says), one.key)),
                     "certificate": hex_of(one.certificate)}
                    for one in self.routers[:2 * F + 1]]
