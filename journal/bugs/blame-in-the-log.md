@@ -11,3 +11,5 @@
 **Test.** `DatabaseTest.SyncsBlameOrAPardonInItsLogAndInASpareCopyAndNothingElse`.
 
 **Cost.** A commit that holds blame makes two syncs at once, in place of one, and starts a thread for the second.
+
+**Second reader.** The test fails without the copy's sync, and also if the copy is used only after damage. The tester's script holds on real routers.

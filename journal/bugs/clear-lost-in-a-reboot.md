@@ -11,3 +11,5 @@
 **Test.** `APenalty.IsForgivenByAnOrderFromBeforeTheHostsBoot`.
 
 **Cost.** A `clear` also forgives a link's failure in the second after its signing.
+
+**Second reader.** The test fails if a figure that has never grown dates an offence. The tester's script held in all ten runs that got as far as the order. Others stop before it, with no verdict to clear: the third cut lasts 1.5 s, about as long as the link by then takes to fail, with a01601c2 too. The fix caused [pardon-spares-unstable](pardon-spares-unstable.md).

@@ -11,3 +11,5 @@
 **Test.** `AnOrderToClear.IsCarriedOutHoweverSoonAfterItTheAuthorsRestart`.
 
 **Cost.** One pass over the router's penalties each second, for each `clear` in force.
+
+**Second reader.** The test fails if a `clear` is applied only when it is new. The tester's script holds on real routers. The fix caused [clear-excuses-later-cuts](clear-excuses-later-cuts.md) and [early-clear-lifts-after-a-restart](early-clear-lifts-after-a-restart.md).

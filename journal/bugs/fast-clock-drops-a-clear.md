@@ -11,3 +11,5 @@
 **Test.** `test_a_router_that_boots_sixty_days_ahead_acts_on_an_order_that_it_has_missed` fails with the programs of a01601c2.
 
 **Cost.** None.
+
+**Second reader.** The test fails with the programs of a01601c2, but checks only that the order is logged. The tester's script also checks that the verdict goes, and holds.

@@ -11,3 +11,5 @@
 **Test.** `AnOrderToAvoid.IsObeyedFromTheFirstPacketByAnIngressThatBootsAnHourAhead`.
 
 **Cost.** None.
+
+**Second reader.** The test fails if the poll does not follow the step. The tester's script holds on real routers.

@@ -11,3 +11,5 @@
 **Test.** `DatabaseTest.NoticesAFlippedBitAnywhereInAnEntryAndDoesNotUseIt`.
 
 **Cost.** About one more page in each commit, and no more syncs.
+
+**Second reader.** The test fails if the checksums are not read. The tester's script holds because of the alarm: the router still starts undrained, as the guide says.

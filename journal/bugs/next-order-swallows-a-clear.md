@@ -11,3 +11,5 @@
 **Test.** `AnOrderToClear.IsCarriedOutThoughAnotherOrderFollowsAtOnce`, also with the verdict's authors away or restarting.
 
 **Cost.** A second entry on the disk for such a subject.
+
+**Second reader.** The test fails if a replaced `clear` is not applied. The fix caused [rotation-revives-an-avoid](rotation-revives-an-avoid.md).

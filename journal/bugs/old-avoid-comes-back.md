@@ -6,8 +6,10 @@
 
 **Cause.** An order was in force at any time before its end.
 
-**Fix.** It is in force only from a minute before its date, which is the rule by which it is taken. So it is obeyed only while the mesh's time is within the span that the operator signed.
+**Fix.** One that was seen to end is in force only from a minute before its date, which is the rule by which it is taken. So it is obeyed only while the mesh's time is within the span that the operator signed.
 
 **Test.** `AnOrderThatHasEnded.StaysSoWhenAllBootInThePast`.
 
-**Cost.** A mesh whose time is before an order's date does not obey that order, even one that has not truly ended.
+**Cost.** An entry on the disk says which orders have not ended.
+
+**Second reader.** The test fails if an order is in force at any time before its end. The tester's script holds on real routers. The first fix caused [slow-clocks-suspend-an-avoid](slow-clocks-suspend-an-avoid.md).

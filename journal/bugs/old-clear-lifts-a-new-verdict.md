@@ -11,3 +11,5 @@
 **Test.** `AnOrderToClear.GoesByItsDateWhateverDiskTheAuthorsComeBackWith`.
 
 **Cost.** Six bytes for each probation. The date is rounded up, so after a restart a `clear` from the very second of the last offence lifts nothing.
+
+**Second reader.** The test fails if the probation's date is ignored. The tester's script holds on real routers.

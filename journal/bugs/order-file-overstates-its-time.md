@@ -11,3 +11,5 @@
 **Test.** `test_an_order_from_a_file_is_said_to_last_for_what_is_left_of_it`.
 
 **Cost.** None.
+
+**Second reader.** The test fails with the programs of a01601c2.

@@ -11,3 +11,5 @@
 **Test.** `APardon.EndsAVerdictWithoutBlameHoweverSoonAfterItTheAuthorRestarts`.
 
 **Cost.** None.
+
+**Second reader.** The test failed with the comparison switched off. The tester's script holds on real routers. The fix missed a link that fails between the pardon's signing and its arrival: see [pardon-spares-unstable](pardon-spares-unstable.md).

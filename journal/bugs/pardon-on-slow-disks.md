@@ -11,3 +11,5 @@
 **Test.** `DatabaseTest.SyncsBlameOrAPardonInItsLogAndInASpareCopyAndNothingElse`.
 
 **Cost.** None.
+
+**Second reader.** The test fails if a pardon empties the log. No test of the store noticed the loss of the rule of 250 ms, so `DatabaseTest.AStoreOnASlowDiskDoesNotEmptyItsLogWithThePulse` is new, and fails without it. The tester's script holds on real routers.

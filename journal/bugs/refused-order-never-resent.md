@@ -11,3 +11,5 @@
 **Test.** `AnOrderThatNeighborsFoundTooEarly.IsSentAgain`.
 
 **Cost.** One more message on each link, for such an order only.
+
+**Second reader.** The test fails without the second sending. The tester's script holds on real routers.

@@ -13,3 +13,5 @@
 **Test.** `ALedgerOfALaterVersion.KeepsTheEntriesThatThisOneDoesNotKnow`.
 
 **Cost.** None.
+
+**Second reader.** The test fails with the fix switched off. Real routers changed ten times between a01601c2 and these programs, after kills and after clean stops, with new orders, drains and a pardon at each stay. Each router, started alone, had them all, and none raised an alarm. The edit of `test_upgrades.py` only adds checks.

@@ -11,3 +11,5 @@
 **Test.** `tests/e2e/test_stopped_commands.py`. Its case of `drain --undo` on a full disk fails with the programs of a01601c2.
 
 **Cost.** A plain `drain` and a `resume` also wait for the disk, and fail while it does.
+
+**Second reader.** That case fails with the programs of a01601c2. The tester's script holds on real routers.

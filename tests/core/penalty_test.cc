@@ -54,6 +54,30 @@ TEST_F(APenalty, IsForgivenByAnOrderFromBeforeTheHostsBoot) {
   EXPECT_FALSE(penalty_.is_on_probation(kLink));
 }
 
+TEST_F(APenalty, IsForgivenByAPardonWhateverTheOffence) {
+  for (const Sanction& row : kSanctions) {
+    for (int times = 0; times < 3; ++times, wait(5s)) penalty_.report(kLink, row.offence, now());
+    ASSERT_TRUE(penalty_.is_on_probation(kLink)) << row.reason;
+    penalty_.forgive(kLink.back());
+    EXPECT_FALSE(penalty_.is_on_probation(kLink)) << row.reason;
+    EXPECT_EQ(penalty_.of(kLink), 0) << row.reason;
+    wait(1h);
+  }
+}
+
+TEST_F(APenalty, CountsEveryOffenceAfterAClearHoweverOftenThatIsApplied) {
+  for (const Sanction& row : kSanctions) {
+    const Instant issued = now();
+    for (int times = 0; times < 3; ++times) {
+      wait(5s);
+      penalty_.report(kLink, row.offence, now());
+      penalty_.forgive(kLink, issued);
+    }
+    EXPECT_TRUE(penalty_.is_on_probation(kLink)) << row.reason;
+    wait(1h);
+  }
+}
+
 TEST_F(APenalty, PutsAVerdictDownToCutsOnlyWhileTheLinksFailuresWouldGiveNone) {
   penalty_.report(kLink, Offence::kFailure, now());
   EXPECT_FALSE(penalty_.is_unstable_for_cuts(kLink));

@@ -423,6 +423,24 @@ TEST_F(DatabaseTest, AStoreIsAwaitedOnlyForARecordAndOnlyUntilThatIsDurable) {
   EXPECT_EQ(store.stored_ticket(), 2);
 }
 
+int slow_down_commits(sqlite3* connection, char** /*error*/, const sqlite3_api_routines* /*api*/) {
+  sqlite3_commit_hook(
+      connection, [](void*) { return std::this_thread::sleep_for(300ms), 0; }, nullptr);
+  return SQLITE_OK;
+}
+
+TEST_F(DatabaseTest, AStoreOnASlowDiskDoesNotEmptyItsLogWithThePulse) {
+  sqlite3_auto_extension(reinterpret_cast<void (*)()>(slow_down_commits));
+  Store store(std::make_unique<Database>(folder.path()), {[](uint64_t) {}, [](const std::string&) {}});
+  uint64_t ticket = 0;
+  for (const std::string& key : std::vector<std::string>{"a", "pardon/1.1", std::string(verdict::Ledger::kPulseKey)}) {
+    store.write(++ticket, key, "1");
+    while (store.stored_ticket() < ticket) std::this_thread::sleep_for(1ms);
+  }
+  EXPECT_GT(fs::file_size(folder / "store.db-wal"), 0);
+  sqlite3_reset_auto_extension();
+}
+
 TEST_F(DatabaseTest, AWriteIsOverdueAfterTwoSecondsInWhichTheProcessRan) {
   Store store(std::make_unique<Database>(folder.path()), {[](uint64_t) {}, [](const std::string&) {}});
   store.fail_writes(true);

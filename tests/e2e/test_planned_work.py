@@ -195,3 +195,13 @@ def test_an_order_is_written_over_an_earlier_one_but_over_no_key(tmp_path: Path)
         assert (tmp_path / name).read_bytes() == before
     for command in ("avoid", "clear"):
         tally(command, "a", "--keys", tmp_path, "--out", tmp_path / "a.order")
+
+
+def test_an_avoid_stays_ended_when_a_new_operators_key_ends_the_clear_that_ended_it(mesh: SmallMesh):  # noqa: F811
+    copy = shutil.copytree(mesh.keys, mesh.folder / "copy")
+    tally("avoid", "b", *mesh.sockets(*mesh.processes))
+    tally("clear", "b", "--keys", copy, *mesh.sockets(*mesh.processes))
+    tally("key", "rotate", "--offline", "--keys", mesh.keys)
+    for name in mesh.processes:
+        shutil.copy(mesh.keys / "operator.pub", mesh.folder / name)
+        assert ask(mesh.socket(name), "reload") == {} and mesh.status(name)["orders"] == []

@@ -129,13 +129,40 @@ TEST(AnOrderToAvoid, IsObeyedFromTheFirstPacketByAnIngressThatBootsAnHourAhead) 
   EXPECT_EQ(mesh.run.route_of_stream("acme"), mesh.map.route({"a", "b", "y", "c", "z"}));
 }
 
+constexpr const char* kAllBootInThePast =
+    "{at_s: 10, clock_step: {routers: [a, b, x, y, c, z], by_ms: -3600000}}, "
+    "{at_s: 11, crash: [a, b, x, y, c, z], for_s: 1}";
+
 TEST(AnOrderThatHasEnded, StaysSoWhenAllBootInThePast) {
-  OrderedMesh mesh(
-      "{at_s: 10, clock_step: {routers: [a, b, x, y, c, z], by_ms: -3600000}}, "
-      "{at_s: 11, crash: [a, b, x, y, c, z], for_s: 1}");
+  OrderedMesh mesh(kAllBootInThePast);
   ASSERT_EQ(mesh.hand("a", mesh.avoid({"x"}, 5s)), "");
   mesh.run.run_until(40s);
   EXPECT_EQ(mesh.status("a").orders_size(), 0);
+}
+
+TEST(AnOrderToAvoid, IsObeyedForItsLengthAgainWhenAllBootInThePastBeforeItsEnd) {
+  OrderedMesh mesh(kAllBootInThePast);
+  ASSERT_EQ(mesh.hand("a", mesh.avoid({"x"}, 50s)), "");
+  mesh.run.run_until(40s);
+  EXPECT_EQ(mesh.run.route_of_stream("acme"), mesh.map.route({"a", "b", "y", "c", "z"}));
+  ASSERT_EQ(mesh.status("a").orders_size(), 1);
+  EXPECT_NEAR(mesh.status("a").orders(0).remaining_s(), 22, 1);
+  mesh.run.run_until(70s);
+  EXPECT_EQ(mesh.status("a").orders_size(), 0);
+  EXPECT_TRUE(mesh.uses_x());
+}
+
+TEST(APardon, EndsAVerdictWithoutBlameThatCameBetweenItsSigningAndItsArrival) {
+  for (const std::string restart : {"", ", {at_s: 40.1, crash: [c], for_s: 0.5}"}) {
+    OrderedMesh mesh(kThreeQuickCuts + restart);
+    const MeshTime signed_at(static_cast<int64_t>(mesh.status("a").mesh_time()) * 1s);
+    const pb::Signed pardon = mesh.run.plan().pardon(mesh.map["x"], 2, signed_at, {});
+    mesh.run.run_until(40s);
+    ASSERT_TRUE(mesh.is_unstable());
+    ASSERT_EQ(mesh.run.router("c")->submit_pardon(pardon), "");
+    mesh.run.run_until(80s);
+    EXPECT_FALSE(mesh.is_unstable()) << restart;
+  }
 }
 
 TEST(APardon, EndsAVerdictWithoutBlameHoweverSoonAfterItTheAuthorRestarts) {
@@ -271,6 +298,13 @@ TEST(AnOrderToClear, GoesByItsDateWhateverDiskTheAuthorsComeBackWith) {
       EXPECT_EQ(mesh.is_unstable(), is_older) << disk;
     }
   }
+}
+
+TEST(AnOrderToClear, ThatIsDatedAheadLiftsNoLaterVerdictAfterARestart) {
+  OrderedMesh mesh(fmt::format("{}, {{at_s: 30, crash: [x, c], for_s: 0.5}}", kThreeQuickCuts));
+  ASSERT_EQ(mesh.hand("b", mesh.sign(mesh.order(pb::Order::CLEAR, {"x", "c"}, 10min, 55s))), "");
+  mesh.run.run_until(70s);
+  EXPECT_TRUE(mesh.is_unstable());
 }
 
 TEST(AnOrderToClear, IsCarriedOutThoughAnotherOrderFollowsAtOnce) {

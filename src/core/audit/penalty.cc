@@ -28,9 +28,11 @@ void Penalty::Figure::add(Instant now, double amount) {
   updated = now;
 }
 
+// Nothing may be added to `when`, which can be the end of time.
 bool Penalty::Account::has_offended_after(Instant when) const {
-  return (strikes.value > 0 && strikes.updated > when) ||
-         (failures.value > 0 && failures.last_offence > when + kFailureUnnoticed) || probation.offended > when;
+  const Instant failed = cuts.value > 0 ? std::max(cuts.updated, failures.last_offence) : failures.last_offence;
+  return (strikes.value > 0 && strikes.updated > when) || (failures.value > 0 && failed - kFailureUnnoticed > when) ||
+         probation.offended > when;
 }
 
 std::optional<Offence> Penalty::Account::score(Offence offence, Instant when, Instant now) {

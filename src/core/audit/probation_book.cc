@@ -4,6 +4,19 @@
 #include "wire/signed.h"
 
 namespace tallymesh::audit {
+namespace {
+
+// It grows with each pardon that replaces a key in the segment.
+uint64_t pardoned_in(const Route& segment, const verdict::Ledger& ledger) {
+  uint64_t sum = 0;
+  for (auto [at, end] = verdict::pardons_among(ledger.records()); at != end; ++at) {
+    const verdict::Record::Party& renewed = at->second.parties[0];
+    if (std::ranges::count(segment, renewed.id) > 0) sum += renewed.generation;
+  }
+  return sum;
+}
+
+}  // namespace
 
 void ProbationBook::load(const std::map<std::string, std::string>& stored) {
   const auto entry = stored.find(std::string(verdict::Ledger::kProbationsKey));
@@ -80,8 +93,11 @@ void ProbationBook::resume(std::span<const verdict::Declaration> declared) {
     const auto declaration = std::ranges::find_if(
         declared, [&](const auto& one) { return std::ranges::equal(one.segment, kept.segment(), {}, number); });
     if (declaration == declared.end()) continue;
-    Instant until = clock_.now() + std::max<Duration>(MeshTime(kept.until() * 1s) - today, 0s);
-    const bool is_forgiven = kept.until() == 0;
+    // A restart may have come between a pardon and the next review.
+    const bool is_forgiven =
+        kept.until() == 0 || (kept.has_pardoned() && pardoned_in(declaration->segment, ledger_) > kept.pardoned());
+    Instant until = clock_.now();
+    if (!is_forgiven) until += std::max<Duration>(MeshTime(kept.until() * 1s) - today, 0s);
     if (doubted_until_ && !is_forgiven) until = std::max(until, *doubted_until_ + kept.length_s() * 1s);
     const MeshTime offended((kept.offended() > 0 ? kept.offended() : earlier.written() + 1) * 1s);
     penalty_.resume(declaration->segment, {.verdicts = static_cast<int>(kept.verdicts()),
@@ -104,6 +120,7 @@ void ProbationBook::save(std::span<const verdict::Declaration> declared) {
     kept.set_until(clock_.mesh_of(probation.until).time_since_epoch() / 1s);
     kept.set_is_lossy(probation.lossy_until > clock_.now());
     kept.set_declared(probation.declared);
+    kept.set_pardoned(pardoned_in(declaration.segment, ledger_));
     if (probation.offended) kept.set_offended(clock_.mesh_of(*probation.offended).time_since_epoch() / 1s + 1);
   }
   const std::string news = book.SerializeAsString();

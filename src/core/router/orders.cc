@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <sstream>
+
 namespace tallymesh {
 namespace {
 
@@ -10,6 +12,20 @@ const std::string kOfTheClear = "/clear";  // ends the key of one that a later o
 
 std::string key_of(const Orders::Order& order) {
   return fmt::format("{}{}", kOrderKeys, fmt::join(order.says.routers(), "-"));
+}
+
+// The entry holds the order's date and when it began here, in milliseconds.
+std::string key_of_beginning(const Orders::Order& order) {
+  return fmt::format("{}began/{}/{}", verdict::Ledger::kAsideKeys, fmt::join(order.says.routers(), "-"),
+                     static_cast<int>(order.says.kind()));
+}
+
+std::optional<MeshTime> beginning_of(const Orders::Order& order, const std::map<std::string, std::string>& stored) {
+  const auto entry = stored.find(key_of_beginning(order));
+  uint64_t issued_ms = 0;
+  int64_t began_ms = 0;
+  if (entry == stored.end() || !(std::istringstream(entry->second) >> issued_ms >> began_ms)) return std::nullopt;
+  return issued_ms == order.says.issued_ms() ? std::optional(MeshTime(began_ms * 1ms)) : std::nullopt;
 }
 
 auto rank_of(const Orders::Order& order) { return std::pair(order.issued(), std::string_view(order.envelope.body())); }
@@ -46,17 +62,33 @@ bool Orders::is_of_use(const Order& order) const {
   return !is_long_over(order) && (order.says.kind() == pb::Order::CLEAR || !is_replaced(order));
 }
 
-bool Orders::is_in_its_time(const Order& order) const {
-  return order.says.lasts_s() > 0 && !is_ahead(order) && clock_.mesh() < order.end();
+bool Orders::is_in_its_time(const Order& order) const { return order.says.lasts_s() > 0 && time_left(order) > 0s; }
+
+// After a boot in the past nobody knows how much of an `avoid` was left, so it gets its whole length.
+Duration Orders::time_left(const Order& order) const {
+  if (!is_ahead(order)) return order.end() - clock_.mesh();
+  if (!order.began || order.says.kind() != pb::Order::AVOID) return 0s;
+  return order.taken + order.says.lasts_s() * 1s - clock_.now();
+}
+
+void Orders::note_beginning_or_end(Order& order) {
+  const bool runs = is_in_its_time(order);
+  if (runs == order.began.has_value()) return;
+  const MeshTime taken = clock_.mesh_of(order.taken);
+  order.began = runs ? std::optional(taken) : std::nullopt;
+  ledger_.store_aside(key_of_beginning(order),
+                      runs ? fmt::format("{} {}", order.says.issued_ms(), taken.time_since_epoch() / 1ms) : "");
 }
 
 // Neighbours supply again what is damaged.
 void Orders::load(const std::map<std::string, std::string>& stored) {
   for (auto at = stored.lower_bound(kOrderKeys); at != stored.end() && at->first.starts_with(kOrderKeys); ++at) {
     pb::Signed envelope;
-    const auto order = wire::parse(envelope, as_bytes(at->second)) ? read(envelope) : std::nullopt;
+    auto order = wire::parse(envelope, as_bytes(at->second)) ? read(envelope) : std::nullopt;
     if (!order || !at->first.starts_with(key_of(*order)) || !is_signed(*order)) continue;
-    latest_.try_emplace(place_of(*order), *order).first->second.taken = clock_.now();  // the later one comes first
+    order->taken = clock_.now();
+    order->began = beginning_of(*order, stored);
+    latest_.try_emplace(place_of(*order), *order);  // the later one comes first
   }
   tell_avoided();
 }
@@ -90,6 +122,8 @@ std::optional<Orders::Refusal> Orders::take(Order order, RouterId from) {
     ledger_.store_aside(key_of(order) + kOfTheClear, clear->second.envelope.SerializeAsString());
   ledger_.store_aside(key_of(order) + (is_older ? kOfTheClear : ""), order.envelope.SerializeAsString());
   order.taken = clock_.now();
+  if (links_.caught_up()) note_beginning_or_end(order);
+  if (!is_older) drop({order.subject, pb::Order::AVOID});  // as the disk has
   if (!is_long_over(order)) {
     untold_.insert(place);
     pass_on(order, from);
@@ -105,13 +139,17 @@ void Orders::pass_on(const Order& order, RouterId from) {
   }
 }
 
+void Orders::drop(const Place& place) {
+  untold_.erase(place);
+  for (auto& [neighbor, places] : owed_) places.erase(place);
+  latest_.erase(place);  // last, as `place` may be its key
+}
+
 void Orders::check_again() {
-  std::erase_if(latest_, [&](const auto& one) {
-    if (is_signed(one.second)) return false;
-    untold_.erase(one.first);
-    for (auto& [neighbor, subjects] : owed_) subjects.erase(one.first);
-    return true;
-  });
+  for (auto at = latest_.begin(); at != latest_.end();) {
+    const auto& [place, order] = *at++;
+    if (!is_signed(order)) drop(place);
+  }
   tell_avoided();
 }
 
@@ -143,7 +181,8 @@ void Orders::review() {
   if (!links_.caught_up()) return;
   const MeshTime before = std::exchange(reviewed_, clock_.mesh());
   std::vector<const Order*> news;
-  for (const auto& [place, order] : latest_) {
+  for (auto& [place, order] : latest_) {
+    note_beginning_or_end(order);
     if (is_ahead(order) || !is_of_use(order)) continue;
     if (untold_.erase(place) > 0) news.push_back(&order);
     // A neighbour whose clock is a little behind may have found it too early. Now none does.

@@ -18,12 +18,15 @@ class Orders {
     Route subject;  // a router, or the ends of a link with the lower id first
     pb::Order says;
     pb::Signed envelope;
-    Instant taken;  // by this start
+    Instant taken;                  // by this start
+    std::optional<MeshTime> began;  // here. It is on the disk too, until the order is seen to end
 
     MeshTime issued() const { return MeshTime(says.issued_ms() * 1ms); }
     MeshTime end() const { return issued() + says.lasts_s() * 1s; }
     // The signer's clock may be ahead, but it signed before the order came here.
-    Instant forgives_until(const Clock& clock) const { return std::min(clock.instant_of(issued()), taken); }
+    Instant forgives_until(const Clock& clock) const {
+      return std::min(clock.instant_of(std::min(issued(), began.value_or(issued()))), taken);
+    }
   };
   enum class Refusal { kMalformed, kBadSignature, kDatedAhead, kReplaced, kEnded };
 
@@ -56,6 +59,7 @@ class Orders {
   void review();
 
   std::vector<const Order*> in_force() const;
+  Duration time_left(const Order& order) const;
   std::vector<pb::Signed> held() const;  // with those that have ended, and keep an earlier one from being played again
 
   static constexpr Duration kLongestLife = 30 * 24h;
@@ -75,6 +79,8 @@ class Orders {
   bool is_replaced(const Order& order) const;
   bool is_of_use(const Order& order) const;
   bool is_in_its_time(const Order& order) const;
+  void note_beginning_or_end(Order& order);
+  void drop(const Place& place);
   void pass_on(const Order& order, RouterId from);
   std::optional<Refusal> take(Order order, RouterId from);
   void tell_avoided();
