@@ -101,3 +101,5 @@ Those edits are stricter. But four places still read a report's route in the lon
 
 Both got past the suite because its attackers live in small meshes. So the short forms and held markers were once forced on in those too. In 300 random scenarios from seed 5550000 no correct router was blamed; four failed, three of which also fail without.
 Of 442 attack tests two failed. One reads a long report itself. In `ALossNoteWithAForgedWitness` the dropper is left in 3 s but never accused, just as if it had dropped the reports: **above 64 routers that test's claim does not hold.**
+
+**Since then** the joint tag of a short report has been taken out: see [forged-notes-go-free](bugs/forged-notes-go-free.md).
