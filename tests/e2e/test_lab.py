@@ -27,6 +27,12 @@ def test_a_run_catches_an_attacker_amid_crashes_and_passes_the_outside_judge(att
     assert routers_in(run) == {}
 
 
+def test_the_operator_can_give_an_order_in_a_lab_that_is_up(tmp_path):
+    with Lab(scenario_file(tmp_path), tmp_path / "lab") as lab:
+        subprocess.run([BIN / "tally", "avoid", "b", "--lab", lab.folder], check=True, timeout=60)
+        assert "avoid" in tally("show", "orders", "--lab", lab.folder).stdout
+
+
 def test_a_selector_names_the_router_on_the_streams_path(attacked):
     assert rows(attacked[1] / "faults.jsonl")[0]["routers"] == ["b"]
 
