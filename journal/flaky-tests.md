@@ -41,3 +41,7 @@ By reading, the test hid one way to fail. Any error of `shred`, as at a folder i
 | 36 | `clocks` | 0 of 2 | Nothing. [clock-links](bugs/clock-links.md) would explain its rate |
 | 62 | `peak` | 2 of 2, on far too few cores | Both times only streams to z lost packets. Once z logged that it was short of CPU, and then lost its counters in a planned crash. The other time, with no fault and no event, the heaviest stream lost 274 packets in a row, sent within 4 ms, and two other heavy ones to that egress lost five. That looks like the egress's own dropping when it is late, but is not proven. The play now asks for the drops at its end too |
 | 98 | `failover` | 0 of 1 | Nothing |
+
+## The edited tests
+
+**Second reader.** Both are as strict, by reading. The dashboard's test still asserts once on the panel's own query. What it waits for is the routers' raw metric, so a wrong panel fails it, and so does a router that never names the verdict. The full disk's test now also demands that the disk is full, and spoils files in folders too.

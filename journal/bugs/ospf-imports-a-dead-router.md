@@ -14,3 +14,5 @@ The tester's script saved only router LSAs, and wanted them taken before the fau
 **Test.** `Import.ARouterThatItsEthernetNoLongerListsIsLeftOut`, on FRR's own output in the tester's case. It fails with the fix taken out.
 
 **Cost.** The former command no longer does for such networks.
+
+**Second reader.** The new script differs only in the command that saves the file, and is as strict: it still needs all four routers before the fault. It held on real FRR. So did the death of the designated router, `vrf all`, and a map with no shared network. Saved output was read with a BOM and CRLF, and in either order, and refused when cut short.

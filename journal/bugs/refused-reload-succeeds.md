@@ -11,3 +11,5 @@
 **Test.** `test_systemctl_reload_succeeds_only_once_the_router_has_taken_its_files` in `test_service.py` runs the unit's own lines. It fails with the released unit and programs. It was not run under a real systemd.
 
 **Cost.** The command takes as long as the reload. It gives up after 80 s.
+
+**Second reader.** No test was loosened. Both of the unit's commands also worked as the user `tallymesh`, and eight reloads at once all succeeded.

@@ -28,10 +28,8 @@ void try_as_service(const std::filesystem::path& config, const std::function<voi
   const absl::Cleanup be_root_again = [&] {
     if (::seteuid(0) == 0 && ::setegid(own_group) == 0) ::setgroups(own_groups.size(), own_groups.data());
   };
-  const std::string what = fmt::format("act as the user {}", kName);
-  checked(::initgroups(kName, user.pw_gid), what);
-  checked(::setegid(user.pw_gid), what);
-  checked(::seteuid(user.pw_uid), what);
+  // Where root cannot become that user, as in some containers, no service can either.
+  if (::initgroups(kName, user.pw_gid) < 0 || ::setegid(user.pw_gid) < 0 || ::seteuid(user.pw_uid) < 0) return;
 
   const auto with_remedy = [&](const std::exception& error) {
     return fmt::format("{0}. The service runs as the user {1}, so give it that with `chown {1}`", error.what(), kName);

@@ -10,7 +10,7 @@ namespace tallymesh {
 inline constexpr const char* kServiceConfig = "/etc/tallymesh/tallyd.yaml";
 
 // Runs `trial` as that user, and adds the remedy to what it throws. Does nothing unless this is root, `config` is the
-// service's file, and the host has that user.
+// service's file, and root can become that user.
 void try_as_service(const std::filesystem::path& config, const std::function<void()>& trial);
 
 // During such a trial: whether the path is in a folder that systemd will first make, or give whole to that user.

@@ -106,6 +106,10 @@ def test_root_checks_the_services_files_with_the_rights_of_its_user(
     assert f"status {status}" in said and named in said and ("chown tallymesh" in said) == (status != 0)
 
 
+def test_the_check_passes_in_a_container_whose_root_cannot_become_another_user(installed: Router) -> None:
+    assert "is valid" in installed.host.run("setpriv --bounding-set -setuid,-setgid /run/tallyd --check")
+
+
 def systemctl_reload(router: Router) -> str:
     """Runs the unit's own commands."""
     lines = [line.removeprefix("ExecReload=").replace("/usr/bin/tallyd", f"{BIN}/tallyd --config {router.config}")

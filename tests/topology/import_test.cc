@@ -107,6 +107,15 @@ TEST(Import, WhatADirectedMapLosesIsNotedWhicheverWayItIsDrawn) {
   }
 }
 
+TEST(Import, TheLowerCapacityStandsThoughTheOtherDirectionIsDearer) {
+  for (const auto& [there, back] : {std::pair("ab", "ba"), std::pair("ba", "ab")}) {
+    const auto [map, notes] = import_map(directed_pair({arrow(there, 1, 1e9), arrow(back, 5, 1e10)}));
+    EXPECT_EQ(link(map, "a", "b").cost, 5);
+    EXPECT_EQ(link(map, "a", "b").capacity_bps, 1'000'000'000);
+    EXPECT_THAT(notes, Contains(HasSubstr("two different capacities")));
+  }
+}
+
 TEST(Import, AnEdgeOfADirectedMapMaySayThatItGoesBothWays) {
   const Topology map =
       import_map(directed_pair({arrow("ab", 5, 1e9, "directed='false'"), arrow("ba", 5, 1e10, "directed='false'")}))

@@ -73,10 +73,15 @@ struct Direction {
   size_t links = 0;
 };
 
-// The dearer, or else the thinner of those whose capacity is known.
-const Link& worse_of(const Link& there, const Link& back) {
-  const auto rank = [](const Link& link) { return std::tuple(*link.cost, link.capacity_bps > 0, -link.capacity_bps); };
-  return rank(back) > rank(there) ? back : there;
+// The dearer, with the lower of the capacities that are known.
+Link worse_of(const Link& there, const Link& back) {
+  const auto thinness = [](const Link& link) { return std::tuple(link.capacity_bps > 0, -link.capacity_bps); };
+  const Link& thinner = thinness(back) > thinness(there) ? back : there;
+  Link worse = there.cost == back.cost ? thinner : std::ranges::max(there, back, {}, &Link::cost);
+  if (worse.capacity_bps == thinner.capacity_bps) return worse;
+  worse.capacity_bps = thinner.capacity_bps;
+  worse.circuits = thinner.circuits;
+  return worse;
 }
 
 void merge_parallel_links(Draft& draft) {
@@ -94,10 +99,9 @@ void merge_parallel_links(Draft& draft) {
     const auto reverse = directions.find({ends.second, ends.first});
     if (reverse != directions.end() && ends.first > ends.second) continue;
     const Direction& back = reverse == directions.end() ? there : reverse->second;
-    const bool costs_differ = there.cheapest.cost != back.cheapest.cost;
     parallel += std::max(there.links, back.links) - 1;
-    uneven_costs += costs_differ;
-    uneven_capacities += !costs_differ && there.cheapest.capacity_bps != back.cheapest.capacity_bps;
+    uneven_costs += there.cheapest.cost != back.cheapest.cost;
+    uneven_capacities += there.cheapest.capacity_bps != back.cheapest.capacity_bps;
     draft.links.push_back(worse_of(there.cheapest, back.cheapest));
   }
   draft.note(parallel, "parallel link", "merged into the cheapest");
