@@ -5,7 +5,7 @@ The only way back was to slew, at 5 ms a second.
 
 **Chosen.** Each advertisement says what its author's time rests on. The vote counts the routers that know the time before it counts heads. A mesh that most synchronised hosts contradict steps to their time at one moment. [The rules](../docs/policy.md#clocks) are in the manual.
 
-These were weighed, and not built:
+These were weighed, and not chosen:
 
 | option | why not |
 |---|---|
@@ -13,6 +13,7 @@ These were weighed, and not built:
 | A synchronised host outranks a clock that has run on | The map keeps the advertisements of routers that are away. With `f` of those, one liar could move a running mesh that has no NTP in reach |
 | Count only the islands beside the voter | A rebooted core cuts those that know into islands of one |
 | Each router steps to its host's time by itself | Its neighbours call it back |
+| Count all hosts that contradict the mesh as one group, and let those that agree with it hold out | Both were built, and [split the mesh](bugs/scattered-hosts-split-the-mesh.md) or [moved it back and forth](bugs/two-time-servers-tug.md) |
 | Step only a mesh that has sealed nothing | A mesh that was resumed, or kept its marks, would stay wrong for days |
 | Step at the next round second after seeing a majority | Routers that see it either side of that second choose different moments. So they speak up only in the first half of a round |
 

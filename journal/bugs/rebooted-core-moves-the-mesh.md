@@ -11,3 +11,5 @@
 **Test.** `HostsThatBootWithAWrongTime.DoNotMoveEdgesThatHaveRunOn` and `DoNotMoveThemInAMeshWithoutNtp`. They fail with the fix switched off. `ClockVote.OfAnyTwoIslandsJustOneGivesWay` goes through all small pairs.
 
 **Cost.** See that page.
+
+**Second reader.** No test was edited. A core whose wrong clocks call themselves synchronised [still moves the edges](wrong-server-moves-the-edges.md) for a while.

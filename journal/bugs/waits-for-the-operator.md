@@ -41,3 +41,5 @@ At that rate an hour took eight days.
 **Fix.** The mesh [steps to its hosts' time](../knowing-the-time.md) within 30 s.
 
 **Test.** `HostsThatBootWithAWrongTime.FindTheTrueOneWithinAMinuteOfNtpAtAllOrAtMoreThanF`.
+
+**Second reader.** Seven real routers rebooted 2 h ahead, and 27 years behind, and NTP reached their hosts 4 s apart. Both times they came back, sealed, and kept an order and a probation.

@@ -9,7 +9,8 @@ constexpr std::string_view kCoreAndEdges = "pqrabcdez";
 // A core of p, q and r, each with two edges. Times are in seconds.
 class NineClocks {
  public:
-  explicit NineClocks(const std::vector<std::string>& events) : run(scenario_of(events)) {
+  explicit NineClocks(const std::vector<std::string>& events, const sim::Options& options = {})
+      : run(scenario_of(events), options) {
     run.run_until(1s);
     start_ = status('a').mesh_time() - 1;
   }
@@ -19,6 +20,9 @@ class NineClocks {
         "{{at_s: {1}, clock_step: {{routers: [{0}], by_ms: {2}000}}, for_s: {3}}}, "
         "{{at_s: {1}, crash: [{0}], for_s: {4}, reboot: true}}",
         fmt::join(routers, ", "), at, error, ntp_after, off);
+  }
+  static std::string shift(std::string_view hosts, int at, int by) {
+    return fmt::format("{{at_s: {}, clock_step: {{routers: [{}], by_ms: {}000}}}}", at, fmt::join(hosts, ", "), by);
   }
   pb::Status status(char router) { return run.router(std::string(1, router))->status(Router::Detail::kBrief); }
   std::string routers_that(const std::function<bool(const pb::Status&)>& test) {
@@ -103,6 +107,41 @@ TEST_P(HostsThatBootWithAWrongTime, AreNotMovedByTheWordOfFHostsWhichRaiseTheAla
 
 INSTANTIATE_TEST_SUITE_P(BySeconds, HostsThatBootWithAWrongTime, testing::Values(-86'400, -3600, -4, 4, 3600, 86'400));
 
+constexpr std::string_view kStepped = "its clock was stepped";
+
+TEST(HostsWhoseTimeServersDiffer, MoveTheMeshOnceIfMostAgreeWhereverTheRestAre) {
+  for (const char* most : {"abcdez", "abcde", "pqrab", "pcdez"}) {
+    NineClocks mesh({NineClocks::shift(most, 10, 10)}, {.has_wrong_time_servers = true});
+    for (Duration until = 45s; until < 120s; until += 1s) {
+      mesh.run.run_until(until);
+      ASSERT_EQ(mesh.on_time(), "") << most;
+    }
+    EXPECT_EQ(mesh.routers_that_said("it keeps failing"), "") << most;
+  }
+}
+
+TEST(HostsWhoseTimeServersDiffer, MoveNobodyIfNoOtherTimeHasMoreOfThemThanTheMeshs) {
+  NineClocks mesh({NineClocks::shift("pa", 10, 10), NineClocks::shift("qc", 10, -20), NineClocks::shift("re", 10, 30)},
+                  {.has_wrong_time_servers = true});
+  EXPECT_EQ(mesh.routers_that_said(kStepped), "");
+}
+
+TEST(HostsWhoseTimeServersDiffer, MoveTheMeshOnceTheyHaveComeToAgree) {
+  NineClocks mesh(
+      {NineClocks::shift("pab", 10, 10), NineClocks::shift("qcd", 10, 30), NineClocks::shift("qc", 50, -20)},
+      {.has_wrong_time_servers = true});
+  EXPECT_EQ(mesh.routers_that_said("to its host's"), "abcpq");
+}
+
+TEST(ACoreThatRebootsWithAWrongTimeServer, DoesNotMoveItsEdges) {
+  NineClocks mesh({NineClocks::reboot("pqr", 10, 3600, 200, 3), "{at_s: 10, partition: [p, q, r], for_s: 5}"},
+                  {.has_wrong_time_servers = true});
+  mesh.run.run_until(55s);
+  EXPECT_EQ(mesh.on_time(), kCoreAndEdges);
+  const std::string stepped = mesh.routers_that_said(kStepped);
+  known_bug("wrong-server-moves-the-edges", [&] { EXPECT_EQ(stepped, "pqr"); });
+}
+
 TEST(TheOnlyRouterThatKnowsTheTime, IsNotMovedByThoseThatGuess) {
   NineClocks mesh({NineClocks::reboot("pqrbcdez", 10, 3600, 100, 3), "{at_s: 10, partition: [a], for_s: 6}"});
   mesh.run.run_until(30s);
@@ -120,6 +159,14 @@ TEST(AMeshWhoseTimeIsAGuess, SealsNothingUntilItIsResumed) {
   mesh.run.run_until(55s);
   EXPECT_EQ(mesh.routers_that(is_sealing), kCoreAndEdges);
   EXPECT_EQ(mesh.routers_that_said("no synchronised clock bears out"), "abcdepqrz");
+}
+
+TEST(AMeshWhoseTimeIsAGuess, SealsNothingIfThatIsBehindEither) {
+  NineClocks mesh({NineClocks::reboot("pqrbcdez", 10, -3600, 200, 3), "{at_s: 10, partition: [a], for_s: 6}"});
+  mesh.run.run_until(45s);
+  const std::string sealing =
+      mesh.routers_that([](const auto& one) { return std::abs(one.mesh_time() - one.sealed_epoch()) < 6; });
+  known_bug("slow-guess-seals", [&] { EXPECT_EQ(sealing, ""); });
 }
 
 TEST(AnIngressThatBootsDaysAheadBehindACut, StillKnowsWhoWasHurt) {

@@ -28,16 +28,23 @@ void TimeSource::on_start(const Ranges& spent) {
 void TimeSource::poll(bool is_sealing) {
   if (!is_sealing) kept_from_ = std::max(kept_from_, clock_.now() + limits::kDelta * 1s);
   set_basis(find_basis(), routing::Flooding::News::kGood);
+  const bool has_host_moved = std::chrono::abs(clock_.adjusted() - told_error_) > limits::kFarOff;
+  if (clock_.is_contradicted() && has_host_moved && may_speak_up()) {
+    told_error_ = clock_.adjusted();
+    flooding_.readvertise(routing::Flooding::News::kGood);
+  }
   alarm_if_contradicted();
   count_hosts();
 }
 
+bool TimeSource::may_speak_up() const {
+  return clock_.epoch() % kTimeRound < kSpeakUpBefore && clock_.now() >= stepped_ + rest_;
+}
+
 Clock::Basis TimeSource::find_basis() const {
-  if (clock_.is_confirmed()) return Clock::Basis::kSynchronised;
-  if (clock_.is_contradicted()) {
-    const bool may_speak_up = clock_.epoch() % kTimeRound < kSpeakUpBefore && clock_.now() >= stepped_ + rest_;
-    return may_speak_up ? Clock::Basis::kContradicted : clock_.basis();
-  }
+  if (clock_.is_confirmed())
+    return clock_.now() < outvoted_until_ ? Clock::Basis::kGuessed : Clock::Basis::kSynchronised;
+  if (clock_.is_contradicted()) return may_speak_up() ? Clock::Basis::kContradicted : clock_.basis();
   return Clock::knows(clock_.basis()) || clock_.now() >= kept_from_ ? Clock::Basis::kKept : Clock::Basis::kGuessed;
 }
 
@@ -58,22 +65,37 @@ void TimeSource::alarm_if_contradicted() {
 void TimeSource::count_hosts() {
   const Epoch round = clock_.epoch() / kTimeRound;
   if (clock_.epoch() % kTimeRound < kCountHostsAt || std::exchange(counted_round_, round) == round) return;
-  if (clock_.is_confirmed() || !do_hosts_refute_the_mesh()) return;
+  const auto error = error_by_most_hosts();
+  if (!error) return;
+  least_error_ = *error;
   step_at_ = clock_.instant_of(MeshTime((int64_t{round} + 1) * kTimeRound * 1s));
   kept_from_ = *step_at_ + kTimeRound * 1s;
-  // Or it would call back those that step.
+  // Or it would call back those that step, each of which may then be an island of one.
+  outvoted_until_ = *step_at_ + kSpeakUpBefore * 1s;
   if (Clock::knows(clock_.basis())) set_basis(Clock::Basis::kGuessed, routing::Flooding::News::kBad);
 }
 
-// More than f include a correct one. So do all of a mesh that has no more.
-bool TimeSource::do_hosts_refute_the_mesh() const {
-  const auto basis_of = [&](RouterId router) { return topology_.node(router).time_basis; };
-  const std::vector<RouterId> island = routing::joined_to(topology_, self_.id());
-  const size_t against = std::ranges::count(island, Clock::Basis::kContradicted, basis_of);
-  const size_t in_favour = std::ranges::count(island, Clock::Basis::kSynchronised, basis_of);
-  if (against <= in_favour) return false;
-  return against > self_.certificate.max_compromised ||
-         against == routing::certified_from(topology_, self_.id()).size();
+// The least error in the largest group of hosts that agree on one. More than f include a correct one. So do all of a
+// mesh that has no more.
+std::optional<Duration> TimeSource::error_by_most_hosts() const {
+  std::vector<Duration> errors;
+  size_t in_favour = 0;
+  for (const RouterId router : routing::joined_to(topology_, self_.id())) {
+    const auto& node = topology_.node(router);
+    in_favour += node.time_basis == Clock::Basis::kSynchronised;
+    if (node.time_basis == Clock::Basis::kContradicted) errors.push_back(node.ahead_of_host);
+  }
+  if (errors.empty()) return std::nullopt;
+  std::ranges::sort(errors);
+  const auto group_from = [&](Duration least) -> size_t {
+    return std::ranges::upper_bound(errors, least + Clock::kTolerance) - std::ranges::lower_bound(errors, least);
+  };
+  const Duration least = *std::ranges::max_element(errors, {}, group_from);
+  const size_t against = group_from(least);
+  if (against <= in_favour) return std::nullopt;
+  const bool is_credible =
+      against > self_.certificate.max_compromised || against == routing::certified_from(topology_, self_.id()).size();
+  return is_credible ? std::optional(least) : std::nullopt;
 }
 
 // The vote may call it back, so each try that soon follows another doubles the rest.
@@ -81,6 +103,9 @@ std::optional<Duration> TimeSource::take_step() {
   if (!step_at_ || clock_.now() < *step_at_) return std::nullopt;
   step_at_.reset();
   if (!clock_.is_contradicted() || clock_.mesh() - clock_.adjusted() > limits::kLatestMeshTime) return std::nullopt;
+  if (clock_.adjusted() < least_error_ - limits::kFarOff ||
+      clock_.adjusted() > least_error_ + Clock::kTolerance + limits::kFarOff)
+    return std::nullopt;  // its host is not of that group
   const bool is_another_try = clock_.now() < stepped_ + rest_ + limits::kLongProbation;
   rest_ = is_another_try ? 2 * rest_ + kTimeRound * 1s : Duration();
   stepped_ = clock_.now();
@@ -114,6 +139,7 @@ void TimeSource::on_resume() {
 
 void TimeSource::on_step() {
   is_checked_ = false;
+  outvoted_until_ = Instant::min();
   step_at_.reset();
   kept_from_ = clock_.now() + limits::kDelta * 1s;
   set_basis(clock_.fresh_basis(), routing::Flooding::News::kBad);

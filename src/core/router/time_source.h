@@ -35,7 +35,8 @@ class TimeSource {
   void set_basis(Clock::Basis basis, routing::Flooding::News news);
   void alarm_if_contradicted();
   void count_hosts();
-  bool do_hosts_refute_the_mesh() const;
+  bool may_speak_up() const;
+  std::optional<Duration> error_by_most_hosts() const;
 
   const wire::Self& self_;
   Clock& clock_;
@@ -45,6 +46,9 @@ class TimeSource {
   Instant kept_from_ = clock_.now() + limits::kDelta * 1s;  // if it seals until then
   std::optional<Epoch> counted_round_;
   std::optional<Instant> step_at_;
+  Duration least_error_{};  // of those that step then
+  Instant outvoted_until_ = Instant::min();
+  Duration told_error_{};
   Instant stepped_ = Instant::min();  // to the host's time
   Duration rest_{};                   // after that, before it asks for another such step
   bool has_alarmed_ = false;
