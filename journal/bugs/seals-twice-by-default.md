@@ -12,4 +12,4 @@
 
 **Cost.** Such a mesh forwards and detects, but seals and answers nothing until NTP is back or the operator resumes it. An alarm says so after 20 s. Meanwhile each router searches its map five times a second.
 
-**Second reader.** The four edited tests keep their faults and assertions. With the default they would seal nothing, and so prove nothing, so `require_ntp: false` keeps them as strict. The fuzzer's test became stricter. A guess that is behind [is still sealed by](slow-guess-seals.md).
+**Second reader.** The four edited tests keep their faults and assertions. With the default they would seal nothing, and so prove nothing, so `require_ntp: false` keeps them as strict. The fuzzer's test became stricter. A guess that was behind [had been overlooked](slow-guess-seals.md).

@@ -149,10 +149,11 @@ TEST(TheOnlyRouterThatKnowsTheTime, IsNotMovedByThoseThatGuess) {
   known_bug("few-know-the-time", [&] { EXPECT_EQ(on_time, kCoreAndEdges); });
 }
 
+bool is_sealing(const pb::Status& one) { return std::abs(one.mesh_time() - one.sealed_epoch()) < 6; }
+
 // Only a has run on, and it gives the others its history.
 TEST(AMeshWhoseTimeIsAGuess, SealsNothingUntilItIsResumed) {
   NineClocks mesh({NineClocks::reboot("pqrbcdez", 10, 30, 200, 3), "{at_s: 10, partition: [a], for_s: 6}"});
-  const auto is_sealing = [](const pb::Status& one) { return std::abs(one.mesh_time() - one.sealed_epoch()) < 6; };
   mesh.run.run_until(45s);
   EXPECT_EQ(mesh.routers_that(is_sealing), "");
   EXPECT_EQ(mesh.run.router("q")->resume(false), "");
@@ -162,11 +163,13 @@ TEST(AMeshWhoseTimeIsAGuess, SealsNothingUntilItIsResumed) {
 }
 
 TEST(AMeshWhoseTimeIsAGuess, SealsNothingIfThatIsBehindEither) {
-  NineClocks mesh({NineClocks::reboot("pqrbcdez", 10, -3600, 200, 3), "{at_s: 10, partition: [a], for_s: 6}"});
+  NineClocks mesh({NineClocks::reboot("pqrbcdez", 10, -3600, 200, 3), "{at_s: 10, partition: [a], for_s: 6}",
+                   "{at_s: 30, crash: [z], for_s: 1}"});
   mesh.run.run_until(45s);
-  const std::string sealing =
-      mesh.routers_that([](const auto& one) { return std::abs(one.mesh_time() - one.sealed_epoch()) < 6; });
-  known_bug("slow-guess-seals", [&] { EXPECT_EQ(sealing, ""); });
+  EXPECT_EQ(mesh.routers_that(is_sealing), "");
+  EXPECT_EQ(mesh.run.router("q")->resume(false), "");
+  mesh.run.run_until(55s);
+  EXPECT_EQ(mesh.routers_that(is_sealing), kCoreAndEdges);
 }
 
 TEST(AnIngressThatBootsDaysAheadBehindACut, StillKnowsWhoWasHurt) {

@@ -21,8 +21,10 @@ constexpr Duration kSpentInAdvance = 2 * limits::kPulsePeriod * 1s;  // by the d
 // A host's clock by which it has sealed since the host booted is as good as before the restart.
 void TimeSource::on_start(const Ranges& spent) {
   const MeshTime booted = clock_.mesh_of(Instant());
-  for (const auto& range : spent)
-    is_checked_ |= MeshTime(static_cast<int64_t>(range.to) * 1s) > booted + kSpentInAdvance;
+  for (const auto& range : spent) {
+    const bool has_begun = MeshTime(static_cast<int64_t>(range.from) * 1s) <= clock_.mesh() + kSpentInAdvance;
+    is_checked_ |= has_begun && MeshTime(static_cast<int64_t>(range.to) * 1s) > booted + kSpentInAdvance;
+  }
 }
 
 void TimeSource::poll(bool is_sealing) {
@@ -114,7 +116,10 @@ std::optional<Duration> TimeSource::take_step() {
 
 bool TimeSource::finds_support() {
   const auto knows = [&](RouterId router) {
-    return router != self_.id() && Clock::knows(topology_.node(router).time_basis);
+    const auto& node = topology_.node(router);
+    // One from before the clocks went back speaks of another time, and stands until its author has outbid it.
+    const bool is_of_this_time = node.signed_in <= clock_.epoch() + limits::kDelta;
+    return router != self_.id() && Clock::knows(node.time_basis) && is_of_this_time;
   };
   if (is_checked_ || Clock::knows(clock_.basis()) ||
       (searches_.due(clock_.now()) && std::ranges::any_of(routing::joined_to(topology_, self_.id()), knows))) {
