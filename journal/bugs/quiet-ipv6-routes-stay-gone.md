@@ -7,4 +7,4 @@
 
 **Cause.** The kernel then announces no deletions, and `RouteFollower` listens to no other news of IPv6 on the device.
 
-**Test.** `test_ipv6_routes_come_back_although_the_kernel_has_removed_them_in_silence`, in `tests/e2e/test_hosts_open_bugs.py`, is expected to fail. Without that setting the routes must come back.
+**Test.** `test_ipv6_routes_come_back_although_the_kernel_has_removed_them_in_silence`, in `tests/e2e/test_host_kernel.py`, is expected to fail. Without that setting the routes must come back.

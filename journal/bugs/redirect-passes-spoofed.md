@@ -13,4 +13,4 @@
 **Cost.** An egress with a TUN device looks up each packet's source. A packet that comes by a customer's second way into the mesh is written twice, and noted for a second. A packet with a TTL of 0 is refused.
 
 **Second reader.** A tester forged packets with a TTL of 1, no payload, IPv4 options, and five chains of IPv6 extension headers. None arrived, and the same packets from the true sender all did.
-A transparent proxy [heard neither](transparent-proxy-is-deaf.md).
+A transparent proxy [heard neither](transparent-proxy-is-refused.md).

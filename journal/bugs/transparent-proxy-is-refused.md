@@ -1,10 +1,13 @@
-# transparent-proxy-is-refused: an egress drops what is meant for its transparent proxy
+# transparent-proxy-is-refused: a host that took packets by a policy rule got none from the mesh
 
-**State:** not reached.
-**Known issue:** If an egress hands a customer's address to a local socket by a firewall mark, as a transparent proxy does, connections from the mesh are dropped as broadcasts.
+**State:** fixed.
 
-**How it showed.** A tester marked TCP for one address, with a rule to a table that has `local default dev lo`. Connections from the LAN reached the proxy, and none from the mesh.
+**How it showed.** Found by a tester. A mark and a table with `local default` gave the host a customer's address, as for a transparent proxy. None of 200 honest packets arrived. With NAT in their place, all did.
 
-**Cause.** The chain `to_this_host`, in `src/daemon/firewall.cc`, looks the destination up without the mark, and takes all that is not local for a broadcast.
+**Cause.** The firewall took whatever the host received for an address that is not its own for a broadcast.
 
-**Test.** `test_a_transparent_proxy_at_an_egress_gets_connections_from_the_mesh`, in `tests/e2e/test_hosts_open_bugs.py`, is expected to fail.
+**Fix.** It drops broadcasts, multicast and anycast by their type. The rest must pass the checks of its source, and may not be UDP for the router's port.
+
+**Test.** `test_a_transparent_proxy_hears_only_what_the_host_may` in [test_translated_addresses.py](../../tests/e2e/test_translated_addresses.py). It fails with the programs of a01601c2.
+
+**Cost.** None for other packets.

@@ -1,4 +1,4 @@
-"""Open bugs in how a router gets on with its host's kernel."""
+"""How a router gets on with its host's kernel."""
 import contextlib
 import socket
 import time
@@ -69,5 +69,4 @@ def test_a_transparent_proxy_at_an_egress_gets_connections_from_the_mesh(tmp_pat
             eventually(lambda: connects(b.address), "a connection to the host's own address")
             outcome = eventually(lambda: "connected" if connects("10.2.7.2")
                                  else is_taken_for_a_broadcast(), "the connection, or its refusal")
-        with known_bug("transparent-proxy-is-refused"):
-            assert outcome == "connected"
+        assert outcome == "connected"
