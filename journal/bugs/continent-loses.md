@@ -9,3 +9,5 @@
 
 **Test.** None, and it was not reproduced: the run takes some 600 cores, and the simulator held on the same seeds.
 What routers that are short of CPU do in a small mesh is shown by the tests of [collapse-at-640](collapse-at-640.md).
+
+**Second reader.** `test_known_issues.py` exempts this one bug, by name, from having a test. For every other it is as strict: the README, the pages and the expected failures must name the same bugs, and each script that it counts is run as one.

@@ -14,3 +14,5 @@
 
 **Second reader.** A tester saved the ruleset under traffic, plain and with `-s`, `-n` and `-a`, and each loaded. A JSON file that begins with a flush loaded beside a01601c2, and no longer does.
 The new names led to [old-tables-outlast-the-upgrade](old-tables-outlast-the-upgrade.md). For the edited tests, see [locked-firewall](../locked-firewall.md#a-second-reader).
+
+**Second reader.** The play `hosts` is stricter for row 79 than it was. It demands 5, 10 and 15 drops by the rule for wires, where 5 by any rule would do, and still that nothing reaches the far end. A run held rows 79 to 81.

@@ -11,3 +11,5 @@
 **Test.** `test_each_device_of_a_multipath_route_to_a_neighbour_is_guarded` in [test_unnamed_wires.py](../../tests/e2e/test_unnamed_wires.py). One of its two cases fails without the fix.
 
 **Cost.** Customers behind any of those devices wait for `underlay_devices`.
+
+**Second reader.** An IPv6 route and a nexthop group are guarded too. With `net.ipv4.nexthop_compat_mode=0`, only one of a group's two devices is: 200 of 200 packets left by the other. With the programs of a01601c2, neither is.

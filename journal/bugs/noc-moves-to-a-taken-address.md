@@ -11,3 +11,5 @@
 **Test.** `test_a_reload_to_another_address_with_the_same_port_is_refused_only_if_that_is_taken` in tests/e2e/test_noc_changes.py. It fails with the programs from before the fix.
 
 **Cost.** Such a reload ends open connections even if it is refused. `tally` connects again by itself.
+
+**Second reader.** Twelve reloads between an address and 0.0.0.0 on one port, each just after three complaints, all succeeded, and the router then answered the NOC.

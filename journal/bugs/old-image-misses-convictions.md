@@ -15,3 +15,5 @@
 **Second reader.** Unchanged, the tester's script breaks before its check: its bare `tally key rotate` names no router, and now exits with 2. With four routers' sockets in `TALLY_SOCKET` and no other change, the rotation goes through and the script holds. That is as strict: the folder is the latest, so the list is the same, and the image is still older than the rotation.
 
 Another gave the old image a leaf, and found two more ways to such a seal: [old-image-sees-a-small-mesh](old-image-sees-a-small-mesh.md) and [leaf-behind-an-old-image](leaf-behind-an-old-image.md). The edited test in `test_own_keys.py` is stricter than before.
+
+**Second reader.** `give_old_key` in `up_to_date_test.cc` also erases the store's copy of `operator.pub`. That is as strict: otherwise the router would run with the latest key, and be no old image. No assertion changed. This was read, and not run.

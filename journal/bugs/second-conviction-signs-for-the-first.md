@@ -13,3 +13,5 @@
 **Cost.** A byte for each convict. A `Holding` names at most 50, where it named 100.
 
 **Second reader.** Read the change, and ran its test. A `Holding` gives generations only for convicts, so by reading, signatures for a link's second accusation still bear out its first. That was not run.
+
+**Second reader.** The made-up routers of `bench/explain.py` now sign their convicts' generations, as real ones do. `test_large_answers.py` still demands all 2,440 verdicts, and passes.

@@ -11,3 +11,5 @@
 **Test.** `test_a_watch_drops_a_key_that_a_pardon_has_killed` and `test_a_watch_follows_a_new_operators_key` in tests/e2e/test_noc_changes.py. Both fail with the programs from before the fix.
 
 **Cost.** A watch at a NOC asks that sample for pardons every 2 s. A dark router in it delays one round in 12 s by 2 s.
+
+**Second reader.** The question for pardons waits for routers that are not watched. While b was paused, `tally watch --router a` printed two events in 25 s over 2 s late, and with the programs of a01601c2 none.

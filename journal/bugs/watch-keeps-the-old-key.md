@@ -13,3 +13,5 @@
 **Cost.** One small file is read in each round.
 
 **Second reader.** The test ran only the page. A watch at a NOC still lost its routers: see [watch-keeps-dead-keys](watch-keeps-dead-keys.md).
+
+**Second reader.** `test_a_page_that_is_running_follows_a_new_operators_key` is as strict with `--offline`: its folder has signed everything itself, and no assertion changed.
