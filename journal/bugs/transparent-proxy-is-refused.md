@@ -11,3 +11,5 @@
 **Test.** `test_a_transparent_proxy_hears_only_what_the_host_may` in [test_translated_addresses.py](../../tests/e2e/test_translated_addresses.py). It fails with the programs of a01601c2.
 
 **Cost.** None for other packets.
+
+**Second reader.** With every packet from the mesh marked for a proxy, honest ones arrived in both families. None did with the wrong ingress, with a wire's or a local customer's source, to a broadcast or anycast address, or as an ICMP redirect.
