@@ -111,7 +111,7 @@ constexpr std::string_view kStepped = "its clock was stepped";
 
 TEST(HostsWhoseTimeServersDiffer, MoveTheMeshOnceIfMostAgreeWhereverTheRestAre) {
   for (const char* most : {"abcdez", "abcde", "pqrab", "pcdez"}) {
-    NineClocks mesh({NineClocks::shift(most, 10, 10)}, {.has_wrong_time_servers = true});
+    NineClocks mesh({NineClocks::shift(most, 10, 110)}, {.has_wrong_time_servers = true});
     for (Duration until = 45s; until < 120s; until += 1s) {
       mesh.run.run_until(until);
       ASSERT_EQ(mesh.on_time(), "") << most;
@@ -121,14 +121,15 @@ TEST(HostsWhoseTimeServersDiffer, MoveTheMeshOnceIfMostAgreeWhereverTheRestAre) 
 }
 
 TEST(HostsWhoseTimeServersDiffer, MoveNobodyIfNoOtherTimeHasMoreOfThemThanTheMeshs) {
-  NineClocks mesh({NineClocks::shift("pa", 10, 10), NineClocks::shift("qc", 10, -20), NineClocks::shift("re", 10, 30)},
-                  {.has_wrong_time_servers = true});
+  NineClocks mesh(
+      {NineClocks::shift("pa", 10, 110), NineClocks::shift("qc", 10, -20), NineClocks::shift("re", 10, 130)},
+      {.has_wrong_time_servers = true});
   EXPECT_EQ(mesh.routers_that_said(kStepped), "");
 }
 
 TEST(HostsWhoseTimeServersDiffer, MoveTheMeshOnceTheyHaveComeToAgree) {
   NineClocks mesh(
-      {NineClocks::shift("pab", 10, 10), NineClocks::shift("qcd", 10, 30), NineClocks::shift("qc", 50, -20)},
+      {NineClocks::shift("pab", 10, 110), NineClocks::shift("qcd", 10, 130), NineClocks::shift("qc", 50, -20)},
       {.has_wrong_time_servers = true});
   EXPECT_EQ(mesh.routers_that_said("to its host's"), "abcpq");
 }

@@ -27,17 +27,24 @@ void TimeSource::on_start(const Ranges& spent) {
   }
 }
 
-void TimeSource::poll(bool is_sealing) {
+void TimeSource::poll(bool is_sealing, bool has_history) {
+  has_history_ = has_history;
   if (!is_sealing) kept_from_ = std::max(kept_from_, clock_.now() + limits::kDelta * 1s);
   set_basis(find_basis(), routing::Flooding::News::kGood);
   const bool has_host_moved = std::chrono::abs(clock_.adjusted() - told_error_) > limits::kFarOff;
-  if (clock_.is_contradicted() && has_host_moved && may_speak_up()) {
+  if (needs_a_step() && has_host_moved && may_speak_up()) {
     told_error_ = clock_.adjusted();
     flooding_.readvertise(routing::Flooding::News::kGood);
   }
   alarm_if_contradicted();
   count_hosts();
 }
+
+// A step loses up to a second of all traffic. A mesh that only lags can do without: its history says which epochs are
+// spent, and it seals none before its true time.
+bool TimeSource::may_lag() const { return has_history_ && clock_.lags_a_little(); }
+
+bool TimeSource::needs_a_step() const { return clock_.is_contradicted() && !may_lag(); }
 
 bool TimeSource::may_speak_up() const {
   return clock_.epoch() % kTimeRound < kSpeakUpBefore && clock_.now() >= stepped_ + rest_;
@@ -46,7 +53,7 @@ bool TimeSource::may_speak_up() const {
 Clock::Basis TimeSource::find_basis() const {
   if (clock_.is_confirmed())
     return clock_.now() < outvoted_until_ ? Clock::Basis::kGuessed : Clock::Basis::kSynchronised;
-  if (clock_.is_contradicted()) return may_speak_up() ? Clock::Basis::kContradicted : clock_.basis();
+  if (needs_a_step()) return may_speak_up() ? Clock::Basis::kContradicted : clock_.basis();
   return Clock::knows(clock_.basis()) || clock_.now() >= kept_from_ ? Clock::Basis::kKept : Clock::Basis::kGuessed;
 }
 
@@ -58,10 +65,12 @@ void TimeSource::set_basis(Clock::Basis basis, routing::Flooding::News news) {
 
 void TimeSource::alarm_if_contradicted() {
   if (std::exchange(has_alarmed_, clock_.is_contradicted()) || !has_alarmed_) return;
-  journal_.note("alarm",
-                fmt::format("the mesh's time is {:+.1f} s from this host's synchronised clock. It follows most "
-                            "such hosts within a minute: if this lasts, check the hosts' time servers",
-                            seconds(clock_.adjusted())));
+  journal_.note(
+      "alarm",
+      fmt::format(
+          "the mesh's time is {:+.1f} s from this host's synchronised clock. It follows most "
+          "such hosts, by 5 ms a second if it is up to 45 s behind: if this lasts, check the hosts' time servers",
+          seconds(clock_.adjusted())));
 }
 
 void TimeSource::count_hosts() {
@@ -121,7 +130,7 @@ bool TimeSource::finds_support() {
     const bool is_of_this_time = node.signed_in <= clock_.epoch() + limits::kDelta;
     return router != self_.id() && Clock::knows(node.time_basis) && is_of_this_time;
   };
-  if (is_checked_ || Clock::knows(clock_.basis()) ||
+  if (is_checked_ || may_lag() || Clock::knows(clock_.basis()) ||
       (searches_.due(clock_.now()) && std::ranges::any_of(routing::joined_to(topology_, self_.id()), knows))) {
     support_overdue_.reset();
     return true;

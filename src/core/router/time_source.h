@@ -18,7 +18,7 @@ class TimeSource {
 
   // With the epochs that its disk calls spent.
   void on_start(const Ranges& spent);
-  void poll(bool is_sealing);
+  void poll(bool is_sealing, bool has_history);
   // Returns the step to the host's time, if one is due.
   std::optional<Duration> take_step();
   // Whether this router, or one that it reaches, knows the time. Raises an alarm if it is asked in vain for long.
@@ -35,6 +35,8 @@ class TimeSource {
   void set_basis(Clock::Basis basis, routing::Flooding::News news);
   void alarm_if_contradicted();
   void count_hosts();
+  bool may_lag() const;
+  bool needs_a_step() const;
   bool may_speak_up() const;
   std::optional<Duration> error_by_most_hosts() const;
 
@@ -51,6 +53,7 @@ class TimeSource {
   Duration told_error_{};
   Instant stepped_ = Instant::min();  // to the host's time
   Duration rest_{};                   // after that, before it asks for another such step
+  bool has_history_ = false;
   bool has_alarmed_ = false;
   bool is_checked_ = false;  // by the operator, or by seals before a restart. A step ends it
   Ticker searches_{200ms};
