@@ -120,9 +120,17 @@ TEST(HostsWhoseTimeServersDiffer, MoveTheMeshOnceIfMostAgreeWhereverTheRestAre) 
   }
 }
 
+TEST(HostsThatAreAllSetByAFewSeconds, StepNoRunningRouter) {
+  for (const int error_s : {-10, 10}) {
+    NineClocks mesh({NineClocks::shift("pqrabcdez", 10, error_s)}, {.has_wrong_time_servers = true});
+    mesh.run.run_until(78s);
+    EXPECT_EQ(mesh.routers_that_said(kStepped), "") << error_s;
+  }
+}
+
 TEST(HostsWhoseTimeServersDiffer, MoveNobodyIfNoOtherTimeHasMoreOfThemThanTheMeshs) {
   NineClocks mesh(
-      {NineClocks::shift("pa", 10, 110), NineClocks::shift("qc", 10, -20), NineClocks::shift("re", 10, 130)},
+      {NineClocks::shift("pa", 10, 110), NineClocks::shift("qc", 10, -120), NineClocks::shift("re", 10, 130)},
       {.has_wrong_time_servers = true});
   EXPECT_EQ(mesh.routers_that_said(kStepped), "");
 }

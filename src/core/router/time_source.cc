@@ -40,11 +40,13 @@ void TimeSource::poll(bool is_sealing, bool has_history) {
   count_hosts();
 }
 
-// A step loses up to a second of all traffic. A mesh that only lags can do without: its history says which epochs are
-// spent, and it seals none before its true time.
-bool TimeSource::may_lag() const { return has_history_ && clock_.lags_a_little(); }
+// A step loses up to a second of all traffic. A mesh that is only a little off can do without: its history says which
+// epochs are spent. But a guess that is ahead would have them sealed before their true time.
+bool TimeSource::may_slew() const {
+  return has_history_ && clock_.is_near_the_hosts() && (clock_.adjusted() < 0s || Clock::knows(clock_.basis()));
+}
 
-bool TimeSource::needs_a_step() const { return clock_.is_contradicted() && !may_lag(); }
+bool TimeSource::needs_a_step() const { return clock_.is_contradicted() && !may_slew(); }
 
 bool TimeSource::may_speak_up() const {
   return clock_.epoch() % kTimeRound < kSpeakUpBefore && clock_.now() >= stepped_ + rest_;
@@ -67,10 +69,9 @@ void TimeSource::alarm_if_contradicted() {
   if (std::exchange(has_alarmed_, clock_.is_contradicted()) || !has_alarmed_) return;
   journal_.note(
       "alarm",
-      fmt::format(
-          "the mesh's time is {:+.1f} s from this host's synchronised clock. It follows most "
-          "such hosts, by 5 ms a second if it is up to 45 s behind: if this lasts, check the hosts' time servers",
-          seconds(clock_.adjusted())));
+      fmt::format("the mesh's time is {:+.1f} s from this host's synchronised clock. It follows most "
+                  "such hosts, by 5 ms a second if it is up to 45 s off: if this lasts, check the hosts' time servers",
+                  seconds(clock_.adjusted())));
 }
 
 void TimeSource::count_hosts() {
@@ -130,7 +131,7 @@ bool TimeSource::finds_support() {
     const bool is_of_this_time = node.signed_in <= clock_.epoch() + limits::kDelta;
     return router != self_.id() && Clock::knows(node.time_basis) && is_of_this_time;
   };
-  if (is_checked_ || may_lag() || Clock::knows(clock_.basis()) ||
+  if (is_checked_ || may_slew() || Clock::knows(clock_.basis()) ||
       (searches_.due(clock_.now()) && std::ranges::any_of(routing::joined_to(topology_, self_.id()), knows))) {
     support_overdue_.reset();
     return true;

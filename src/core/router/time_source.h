@@ -35,7 +35,7 @@ class TimeSource {
   void set_basis(Clock::Basis basis, routing::Flooding::News news);
   void alarm_if_contradicted();
   void count_hosts();
-  bool may_lag() const;
+  bool may_slew() const;
   bool needs_a_step() const;
   bool may_speak_up() const;
   std::optional<Duration> error_by_most_hosts() const;
