@@ -177,7 +177,7 @@ std::string violation_in(const Trial& trial, const ExpectedFailure& line, int ro
 }
 
 // A seed to try first, where the search takes minutes. One that no longer shows the bug costs only that time again.
-const std::map<std::string, uint64_t> kLastSeenOn = {{"open/home-on-another-seed", 338}};
+const std::map<std::string, uint64_t> kLastSeenOn = {{"open/home-on-another-seed", 61}};
 
 // Empty if the check holds so often that chance does not explain it. Each round tries another seed, and the own seed
 // with other random streams: a bug that needs the traffic of that seed shows far more often so.
