@@ -1,0 +1,31 @@
+# The testers' passes, and the checks after them
+
+| pass | at | part | new finds |
+|---|---|---|---|
+| 1 | a01601c2 | the core, with a record of clients | 6: 2 wrong answers, 4 other promises |
+| 1 | a01601c2 | clients and connectors | 19: 1 security, 2 hangs, 9 wrong answers, 7 other promises |
+| 1 | a01601c2 | the operator's tools | 7: 1 lost order, 2 security, 3 wrong answers, 1 other promise |
+
+Eight more testers then tried to break the fixes. Their finds have pages in [bugs/](bugs/README.md).
+
+## What the fixes of 0.3.0 cost
+
+`bench/crowded` on 32 quiet cores of an EPYC, alternately, each on a fresh seed. All six runs held.
+
+| | a01601c2 | 2eaaa54a |
+|---|---|---|
+| bypassed, s | 0.52, 0.32, 0.56 | 0.36, 0.20, 0.44 |
+| excluded, s | 0.85, 1.05, 1.12 | 1.28, 0.83, 0.70 |
+| named, s | 3.2, 3.0, 4.0 | 2.8, 3.8, 3.4 |
+| lost | 7.0, 6.1, 9.6% | 7.3, 10.0, 9.6% |
+
+Of 1,000 random runs from seed 314508151, six failed at f7404840, and five with a01601c2. Five of the six fail with both. The scenario of the other, 314508983, fails on 12 of 24 other seeds, and on 16 with a01601c2.
+
+## Simulated runs that changed their course
+
+- **`honest-storm`, seed 101,** was out for 3 s in its surge, against a limit of 2. The cause of the new course was two bytes that the clock fix added to every advertisement. They are now left out when the clock is right, and the seed holds again.
+  That mends nothing: a01601c2 delivers 52, 41 and 50% in three seconds of that surge, and misses the limit on seed 48211. It belongs to [starving-streams](bugs/starving-streams.md). With those bytes `long-flows` also missed on one seed of four, and `calm-after-storm` ceased to miss on one.
+- **Three runs then broke a check that their scenario does not list,** where two may. One is `open/two-attackers-that-reset` on seed 1, whose streams' records are the same as with a01601c2: only the run with hindsight differs.
+  That scenario breaks "no excuse is free" on 9 of 200 seeds with a01601c2, and on 11 now. So it got a line with the former count. No second reader has checked that. `scripts/seeds` cannot see this check, as it makes no run with hindsight.
+  The other two are `seed-16002324`, whose stream is out for 6 s on 2 of 100 seeds, and on none with a01601c2. That was not traced.
+- **home-through-the-unstable** now shows on seed 61, and no longer on 338.
