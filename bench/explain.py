@@ -98,7 +98,7 @@ class MadeUpRouter:
         harm = [{"customer": f"c{at}", "routers": [own, *map(name_of, range(at, at + 10))],
                  "dropped": 5, "first_at": self.now - 101, "last_at": self.now - 100} for at in range(95, 2655, 10)]
         return {"name": own, "state": "running", "max_compromised": F, "reachable_routers": len(self.routers),
-                "mesh_time": self.now,
+                "mesh_time": self.now, "process": {"kernel_drops": {}},
                 "uptime_s": 9000, "harm": harm, "exclusions": [self.exclusions[one] for one in sorted(self.exclusions)]}
 
     def links_and_routes(self) -> Json:

@@ -1,10 +1,13 @@
 # agree-counts-a-cut-off-site
 
-**State:** not reached.
-**Known issue:** With `f` of 3 or more, `tally agree` can succeed while a small site is cut off.
+**State:** fixed.
 
-**How it showed.** A tester showed it on real routers, with a control that passes.
+**How it showed.** A tester showed it on real routers, with a control that passes. The report: "With `f` of 3 or more, `tally agree` can succeed while a small site is cut off."
 
 **Cause.** `without_those_behind` takes the number of links plus one for the number of routers.
 
-**Test.** [The tester's script](../../tests/finds/answers/agree-counts-a-cut-off-site) is expected to fail. It has the steps.
+**Fix.** A status says how many routers the mesh has and how many are joined to this one, both without convicts. A router that is joined to too few signers, or to under half of the mesh, has not answered.
+
+**Test.** `test_a_site_that_is_cut_off_does_not_speak_for_the_mesh`, in `tests/e2e/test_whole_answers.py`.
+
+**Cost.** One more walk of the map for each status. An answer from under half of the mesh now exits with 3, however many sign.

@@ -28,6 +28,7 @@ struct Figures {
     for (const auto& one : counts.sent()) sent += one.packets();
     for (const pb::Loss& loss : counts.losses()) lost += loss.lost(), unreported += loss.unreported();
   }
+  bool is_empty() const { return sent + lost + unreported == 0; }
   Json json() const {
     return {
         {"sent", sent}, {"lost", lost}, {"unreported", unreported}, {"unread", unread}, {"undelivered", undelivered}};
@@ -42,9 +43,10 @@ struct IngressAnswer {
   bool has_gaps = false;
   std::vector<std::pair<double, double>> gaps;
 
+  bool lacks_some(double since) const { return has_gaps || kept_from > since; }
   bool has_news(double since) const {
-    return figures.sent > 0 || !counts.losses().empty() || figures.unread > 0 || figures.undelivered > 0 || has_gaps ||
-           kept_from > since;
+    return figures.sent > 0 || !counts.losses().empty() || figures.unread > 0 || figures.undelivered > 0 ||
+           lacks_some(since);
   }
 };
 
@@ -54,7 +56,6 @@ struct CustomerReport {
   std::vector<IngressAnswer> ingresses;  // those that have something to say, egresses too
   Figures total;
   size_t heard = 0;
-  std::vector<incident::Silence> silent;
 };
 
 IngressAnswer answer_in(const std::string& router, const Json& reply) {
@@ -67,28 +68,31 @@ IngressAnswer answer_in(const std::string& router, const Json& reply) {
   return answer;
 }
 
-CustomerReport ask_ingresses(const Complaint& complaint, const incident::Mesh& mesh) {
-  const double now = unix_time();
-  CustomerReport report{now - complaint.since_s, now - complaint.until_s};
-  Json request{{"command", "customer"}, {"name", complaint.customer}, {"since", report.since}};
-  if (complaint.until_s > 0) request["until"] = report.until;
-  incident::Answers all = mesh.ask([&](const incident::Contact& router) {
-    Json dated = request;
-    dated["now"] = unix_time();  // its turn may come late, which must not pass for a wrong clock
-    Json reply = router.client.call(dated);
-    answer_in(router.name, reply);  // so that nonsense costs only this answer
-    return reply;
-  });
-  report_silence(all.silent, all.answers.size());
-  for (const auto& [router, reply] : all.answers) {
+// An ingress speaks only of its own routes, and of routers on those.
+void keep_to_itself(pb::Loss& loss, const incident::Contact& ingress) {
+  const bool is_route = loss.cause() == pb::Loss::UNEXPLAINED || loss.cause() == pb::Loss::ALTERED;
+  if (is_route && !loss.place().empty() && !ingress.is_called(loss.place(0))) loss.clear_place();
+  const auto is_on_it = [&](const std::string& router) { return std::ranges::count(loss.place(), router) > 0; };
+  if (!is_route || !std::ranges::all_of(loss.traced_to(), is_on_it)) loss.clear_traced_to();
+}
+
+Json ask_ingress(Json request, const incident::Contact& router) {
+  request["now"] = unix_time();  // its turn may come late, which must not pass for a wrong clock
+  Json reply = router.client.call(request);
+  pb::CustomerCounts counts = answer_in(router.name, reply).counts;  // so that nonsense costs only this answer
+  for (pb::Loss& loss : *counts.mutable_losses()) keep_to_itself(loss, router);
+  reply.update(to_json(counts));
+  return reply;
+}
+
+void add_answers(CustomerReport& report, const Heard& heard) {
+  for (const auto& [router, reply] : heard.follow_ups) {
     IngressAnswer answer = answer_in(router, reply);
     report.total.add(answer.counts);
     if (answer.has_news(report.since)) report.ingresses.push_back(std::move(answer));
   }
   std::ranges::stable_sort(report.ingresses, std::greater(), [](const IngressAnswer& one) { return one.figures.sent; });
-  report.heard = all.answers.size();
-  report.silent = std::move(all.silent);
-  return report;
+  report.heard = heard.follow_ups.size();
 }
 
 // A router may give any number.
@@ -148,7 +152,7 @@ std::string gaps_text(const IngressAnswer& ingress) {
                      date_text(std::ceil(ingress.gaps.back().second)));
 }
 
-void print_caveats(const CustomerReport& report) {
+void print_sources(const CustomerReport& report) {
   incident::Names sources;
   incident::Names late;
   incident::Names with_gaps;
@@ -198,13 +202,16 @@ void print_anybodys(const CustomerReport& report) {
   }
 }
 
-void print_totals(const std::string& customer, const CustomerReport& report) {
+void print_totals(const std::string& customer, const CustomerReport& report, bool is_complete) {
   const auto [sent, lost, unreported, unread, undelivered] = report.total;
   const std::string span = fmt::format("from {} to {}", date_text(report.since), date_text(report.until));
   const double percent = percent_of(lost, sent);
-  if (sent + lost + unreported == 0) {
-    print_line(fmt::format("No packet of a customer '{}' was counted {}. Check its name, and ask its ingress.",
-                           customer, span));
+  if (report.total.is_empty()) {
+    print_line(
+        is_complete
+            ? fmt::format("No packet of a customer '{}' was counted {}. Check its name.", customer, span)
+            : fmt::format("What a customer '{}' sent {} is not known: the counts that were read have none of it.",
+                          customer, span));
   } else if (sent == 0) {
     print_line(fmt::format("{} lost {} packets {}. Ask its ingress too, for how many it sent.", customer, lost, span));
   } else {
@@ -217,8 +224,8 @@ void print_totals(const std::string& customer, const CustomerReport& report) {
                          unread + undelivered, customer, percent_of(lost + unread + undelivered, sent + unread)));
 }
 
-void print_report(const std::string& customer, const CustomerReport& report) {
-  print_totals(customer, report);
+void print_report(const std::string& customer, const CustomerReport& report, bool is_complete) {
+  print_totals(customer, report, is_complete);
   print_line("");
   const auto losses = losses_in(report);
   for (size_t i = 0; i < std::min(losses.size(), kMostLossesPrinted); ++i)
@@ -226,7 +233,7 @@ void print_report(const std::string& customer, const CustomerReport& report) {
   if (losses.size() > kMostLossesPrinted)
     print_paragraph("", fmt::format("--json has {} more places, which lost less.", losses.size() - kMostLossesPrinted));
   print_anybodys(report);
-  print_caveats(report);
+  print_sources(report);
 }
 
 Json report_json(const std::string& customer, const CustomerReport& report) {
@@ -235,8 +242,7 @@ Json report_json(const std::string& customer, const CustomerReport& report) {
                {"since", report.since},
                {"until", report.until},
                {"losses", Json::array()},
-               {"ingresses", Json::array()},
-               {"silent", report.silent}});
+               {"ingresses", Json::array()}});
   for (const auto& [ingress, loss] : losses_in(report)) {
     json["losses"]
         .emplace_back(to_json(*loss))
@@ -252,11 +258,23 @@ Json report_json(const std::string& customer, const CustomerReport& report) {
 
 }  // namespace
 
-void answer_complaint(const Complaint& complaint, const Target& target) {
+void answer_complaint(const Complaint& complaint, const Question& question) {
   if (complaint.customer.empty()) throw BadInput("--customer takes a name from `customers`, or `other` for the rest");
   if (complaint.until_s >= complaint.since_s) throw BadInput("--since must lie further back than --until");
-  const CustomerReport report = ask_ingresses(complaint, target.mesh());
-  target.json ? print_json(report_json(complaint.customer, report)) : print_report(complaint.customer, report);
+  const double now = unix_time();
+  CustomerReport report{now - complaint.since_s, now - complaint.until_s};
+  Json request{{"command", "customer"}, {"name", complaint.customer}, {"since", report.since}};
+  if (complaint.until_s > 0) request["until"] = report.until;
+  const Needs needs{.subject = incident::Coverage::Of::kEveryRouter,
+                    .signed_for = Needs::Signed::kNothing,
+                    .scope = {.needs_ledger = false, .needs_history = false},
+                    .follow_up = std::bind_front(ask_ingress, request)};
+  question.answer(needs, [&](Heard& heard) {
+    add_answers(report, heard);
+    const auto lacks_some = [&](const IngressAnswer& one) { return one.lacks_some(report.since); };
+    if (report.total.is_empty()) heard.coverage.set_empty(std::ranges::any_of(report.ingresses, lacks_some));
+    return Reply{report_json(complaint.customer, report), std::bind_front(print_report, complaint.customer, report)};
+  });
 }
 
 }  // namespace tallymesh::cli

@@ -2,7 +2,7 @@
 // for itself.
 #pragma once
 
-#include "cli/target.h"
+#include "cli/question.h"
 
 namespace tallymesh::cli {
 
@@ -12,6 +12,6 @@ struct Complaint {
   uint32_t until_s = 0;
 };
 
-void answer_complaint(const Complaint& complaint, const Target& target);
+void answer_complaint(const Complaint& complaint, const Question& question);
 
 }  // namespace tallymesh::cli

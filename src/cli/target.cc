@@ -3,7 +3,7 @@
 #include <absl/strings/str_split.h>
 #include <fmt/core.h>
 
-#include "cli/incident/story.h"
+#include "cli/incident/coverage.h"
 #include "cli/output.h"
 #include "lab/folders.h"
 #include "operator/yaml.h"
@@ -59,7 +59,7 @@ fs::path Target::lab_folder() const {
       "--mesh");
 }
 
-incident::Mesh Target::whole_mesh(const fs::path& keys) const {
+incident::Mesh Target::reach(const fs::path& keys) const {
   const fs::path folder = lab_folder();
   if (!folder.empty() && has_ended(folder)) {
     throw Unreachable(
@@ -68,8 +68,6 @@ incident::Mesh Target::whole_mesh(const fs::path& keys) const {
   auto mesh = !noc_mesh_file().empty() ? as_noc(noc_mesh_file(), noc_key, keys)
               : folder.empty()         ? incident::Mesh::of_sockets(socket_paths(sockets), keys)
                                        : incident::Mesh::of_lab(folder);
-  for (const std::string& clash : mesh.clashes()) print_warning(clash);
-  for (const std::string& impostor : mesh.impostors()) print_warning(impostor);
   if (!lab.empty()) mesh.options = " --lab " + lab;
   if (!mesh_file.empty()) mesh.options = " --mesh " + mesh_file;
   if (!noc_mesh_file().empty() && !noc_key.empty()) mesh.options += " --noc-key " + noc_key;
@@ -77,7 +75,17 @@ incident::Mesh Target::whole_mesh(const fs::path& keys) const {
   return mesh;
 }
 
-incident::Mesh Target::mesh() const { return router.empty() ? whole_mesh() : whole_mesh().only({router}); }
+incident::Mesh Target::whole_mesh(const fs::path& keys) const {
+  incident::Mesh mesh = reach(keys);
+  for (const std::string& clash : mesh.clashes()) print_warning(clash);
+  for (const std::string& impostor : mesh.impostors()) print_warning(impostor);
+  return mesh;
+}
+
+incident::Mesh Target::mesh(const std::string& only) const {
+  const std::string& name = only.empty() ? router : only;
+  return name.empty() ? reach({}) : reach({}).only({name});
+}
 
 std::shared_ptr<Target> add_target(CLI::App& command) {
   auto target = std::make_shared<Target>();
@@ -99,52 +107,22 @@ std::shared_ptr<Target> add_target(CLI::App& command) {
   return target;
 }
 
-std::shared_ptr<Target> add_question_target(CLI::App& command) {
-  auto target = add_target(command);
-  command.add_option("-r,--router", target->router, "Ask this router only")->type_name("NAME")->envname("TALLY_ROUTER");
-  command.add_flag("--json", target->json, "Print JSON");
-  return target;
+void require_an_answer(const std::vector<incident::Silence>& silent, size_t answered) {
+  if (answered > 0) return;
+  if (silent.size() == 1) throw Unreachable(silent[0].why);
+  throw Unreachable(
+      fmt::format("none of {} routers answered{}", silent.size(), silent.empty() ? "" : "; " + silent[0].why));
 }
 
 void report_silence(const std::vector<incident::Silence>& silent, size_t answered) {
-  if (answered == 0) {
-    if (silent.size() == 1) throw Unreachable(silent[0].why);
-    throw Unreachable(
-        fmt::format("none of {} routers answered{}", silent.size(), silent.empty() ? "" : "; " + silent[0].why));
-  }
-  if (silent.empty()) return;
-  incident::Names names;
-  for (const incident::Silence& silence : silent) names.push_back(silence.router);
-  print_warning(fmt::format("no answer from {} ({})", incident::in_words(names), silent[0].why));
+  require_an_answer(silent, answered);
+  if (!silent.empty()) print_warning(incident::silence_text(silent));
 }
 
 const incident::Accounts& gather(incident::Inquiry& inquiry) {
   const incident::Accounts& accounts = inquiry.gather();
   report_silence(accounts.silent, accounts.heard.size());
   return accounts;
-}
-
-const incident::Accounts& gather(incident::Briefing& briefing) {
-  const incident::Accounts& accounts = briefing.gather();
-  report_silence(accounts.silent, accounts.heard.size());
-  return accounts;
-}
-
-void require_current(const std::optional<incident::Support>& support) {
-  if (!support || !support->may_be_behind()) return;
-  std::fflush(stdout);
-  throw Unreachable("the answer may be behind; ask another router");
-}
-
-void require_router(const std::string& name, const incident::Names& known) {
-  if (std::ranges::count(known, name) > 0) return;
-  throw BadInput(fmt::format("there is no router '{}'; {}", name, suggest(name, {known.begin(), known.end()})));
-}
-
-incident::Names routers_on(const pb::Status& map) {
-  incident::Names names;
-  for (const pb::KnownRouter& router : map.routers()) names.push_back(router.name());
-  return names;
 }
 
 }  // namespace tallymesh::cli

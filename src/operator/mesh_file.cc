@@ -214,16 +214,18 @@ std::vector<MeshRouter> read_mesh_file(const std::filesystem::path& file) {
   return MeshReader(root).routers();
 }
 
-std::map<std::string, Endpoint> read_noc_addresses(const std::filesystem::path& file) {
+std::map<std::string, std::optional<Endpoint>> read_noc_addresses(const std::filesystem::path& file) {
   const Yaml root = Yaml::load(file);
-  std::map<std::string, Endpoint> addresses;
+  std::map<std::string, std::optional<Endpoint>> addresses;
   for (const Yaml& router : root["routers"].items()) {
+    std::optional<Endpoint>& listener = addresses[read_name(router["name"])];
     const Yaml setting = router["settings"]["noc"] ? router["settings"]["noc"] : root["settings"]["noc"];
     if (!setting) continue;
-    Endpoint& address = addresses[read_name(router["name"])] = read_endpoint(setting);
+    Endpoint& address = listener.emplace(read_endpoint(setting));
     if (is_unspecified(address.address)) address.address = read_address(router["address"]).address;
   }
-  if (addresses.empty()) root.fail("no router listens for a NOC; add 'noc' and 'noc_keys' to the settings");
+  if (std::ranges::none_of(addresses, [](const auto& one) { return one.second.has_value(); }))
+    root.fail("no router listens for a NOC; add 'noc' and 'noc_keys' to the settings");
   return addresses;
 }
 

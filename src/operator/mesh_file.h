@@ -20,7 +20,7 @@ struct MeshRouter {
 // Throws BadInput.
 std::vector<MeshRouter> read_mesh_file(const std::filesystem::path& file);
 
-// Where a NOC reaches each router that has a `noc` setting, by name. Throws BadInput, also if there is none.
-std::map<std::string, Endpoint> read_noc_addresses(const std::filesystem::path& file);
+// Where a NOC reaches each router, by name: nowhere without a `noc` setting. Throws BadInput, also if none has one.
+std::map<std::string, std::optional<Endpoint>> read_noc_addresses(const std::filesystem::path& file);
 
 }  // namespace tallymesh

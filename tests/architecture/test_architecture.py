@@ -92,6 +92,14 @@ def test_tally_holds_no_attacker_simulator_or_lab():
     assert lab_code_in("tally-lab", folders) != set()
 
 
+def test_a_command_that_only_reads_reaches_routers_and_gives_its_status_through_a_question():
+    texts = {path.name: path.read_text() for path in (ROOT / "src/cli").glob("*.*")}
+    readers = {name for name, text in texts.items() if re.search(r"\bQuestion[(&:]", text)} - {"question.h", "question.cc"}
+    assert readers >= {"show.cc", "explain.cc", "complaint.cc", "inspect.cc", "watch.cc", "respond.cc"}
+    around = re.compile(r"\b(Target|Briefing|Inquiry |Mesh::of_|print_json|kRunFailed|kCheckFailed|kSuccess)|\.ask\(")
+    assert [name for name in readers if around.search(texts[name])] == []
+
+
 def test_no_invariant_is_left_to_assert_which_a_release_leaves_out():
     sources = (path for folder in ("src", "testbed") for path in (ROOT / folder).rglob("*"))
     asserts = re.compile(r"^[^/\n]*\bassert\(", re.M)

@@ -144,15 +144,17 @@ def liar(tmp_path_factory):
         server.shutdown()
 
 
-def beside(liar, calm, *words):
+def beside(liar, calm, *words, status=0):
     honest = [f"--socket={calm.lab.folder}/routers/{name}/control.sock" for name in "ac"]
-    return tally(*words, f"--socket={liar.server_address}", *honest).stdout
+    said = tally(*words, f"--socket={liar.server_address}", *honest, check=False)
+    assert said.returncode == status, said.stderr
+    return said.stdout
 
 
 @pytest.mark.parametrize("answer", [[], {"name": "x"}, {"name": "x", "neighbors": 7}, {"error": 7}])
 def test_a_router_that_talks_nonsense_costs_only_its_own_answer(calm, liar, answer):
     liar.answer = answer
-    assert beside(liar, calm, "show", "status").count("running") == 2
+    assert beside(liar, calm, "show", "status", status=3).count("running") == 2
     assert "No verdict" in beside(liar, calm, "explain")
 
 

@@ -14,7 +14,14 @@ pytestmark = needs_root
 
 
 def explain(router: Router, customer: str, *words: str) -> str:
-    return tally("explain", "--customer", customer, *words, f"--socket={router.folder / 'control.sock'}").stdout
+    """One router cannot know that a customer has sent nothing."""
+    said = tally("explain", "--customer", customer, *words, f"--socket={router.folder / 'control.sock'}", check=False)
+    if "--json" in words:
+        is_empty = not any(json.loads(said.stdout)[key] for key in ("sent", "lost", "unreported"))
+    else:
+        is_empty = "have none of it" in said.stdout
+    assert said.returncode == (3 if is_empty else 0), said.stderr
+    return said.stdout
 
 
 def figures(router: Router, customer: str, *words: str) -> dict:
@@ -62,7 +69,7 @@ def test_after_a_restart_the_ingress_gives_the_loss_that_iperf3_saw_and_the_link
     round_trips = [series[f'tallymesh_egress_round_trip_seconds_{part}{{egress="z"}}'] for part in ("sum", "count")]
     assert 0.002 < round_trips[0] / round_trips[1] < 1
     assert figures(a, "acme", "--since", "2h", "--until", "1h")["sent"] == 0
-    assert "No packet of a customer 'acne'" in explain(a, "acne")
+    assert "What a customer 'acne' sent" in explain(a, "acne")
 
 
 def test_counts_reach_the_disk_by_themselves_and_outlast_a_kill(row):

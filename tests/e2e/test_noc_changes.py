@@ -1,5 +1,6 @@
 """A NOC that asks much at once, or goes on asking while keys and addresses change."""
 import json
+import select
 import shutil
 import socket
 import subprocess
@@ -36,6 +37,35 @@ def test_a_watch_drops_a_key_that_a_pardon_has_killed(noc):
     with open(json.loads(noc.mesh.keygen("--replace", "b", "--json"))["pardon"], "rb") as file:
         assert noc.mesh["a"].ask("pardon", pardon=file.read().hex()) == {}
     eventually(lambda: all("b has stopped answering" in said() for said in watches), "both to drop the dead key")
+
+
+def test_a_watch_of_one_router_does_not_wait_for_another_that_hangs(noc):
+    said = watch(noc, "--router", "a", "--all")
+    noc.mesh["b"].kill()
+    with noc.mesh["b"].host.socket(socket.AF_INET, socket.SOCK_STREAM) as hung:
+        hung.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        hung.bind(noc.addresses["b"])
+        hung.listen()
+        hung.settimeout(30)
+
+        def prints_while_it_waits():
+            with hung.accept()[0] as waiting:
+                waiting.recv(65536)
+                seen = said().count("reloaded")
+                noc.mesh["a"].ask("reload")
+                eventually(lambda: said().count("reloaded") > seen, "the event")
+                return not select.select([waiting], [], [], 0)[0]
+
+        assert any(prints_while_it_waits() for _ in range(8))
+
+
+def test_agreement_is_not_shown_of_a_router_that_the_noc_cannot_ask(noc):
+    assert noc.tally("agree").returncode == 0
+    plan = yaml.safe_load((noc.folder / "mesh.yaml").read_text())
+    del plan["routers"][1]["settings"]["noc"]
+    (noc.folder / "fewer.yaml").write_text(yaml.safe_dump(plan))
+    compared = noc.tally("agree", "--json", mesh_file="fewer.yaml")
+    assert (compared.returncode, json.loads(compared.stdout)["not_heard"]) == (1, ["b"])
 
 
 def test_a_watch_follows_a_new_operators_key(noc):

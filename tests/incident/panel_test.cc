@@ -36,6 +36,14 @@ TEST(ThePanel, TakesInTheFewThatHoldOtherBlame) {
   EXPECT_THAT(panel_among(3200, split), testing::IsSupersetOf({"r0", "r1"}));
 }
 
+TEST(ThePanel, TakesInThoseThatLackBlameAndMayHaveItsPardon) {
+  const Names first = panel_among(72, [](pb::Status&, size_t) {});
+  const auto stale = [&](pb::Status& status, size_t place) {
+    if (std::ranges::count(first, "r" + std::to_string(place)) > 0) hold_conviction(status, "x");
+  };
+  EXPECT_EQ(panel_among(72, stale).size(), 2 * first.size());
+}
+
 TEST(ThePanel, DoesNotShrinkForLiarsThatClaimALowerF) {
   const auto lie = [](pb::Status& status, size_t place) { status.set_max_compromised(place < 3 ? 0 : 3); };
   EXPECT_EQ(panel_among(kManyRouters, lie).size(), 7 + 3);

@@ -46,9 +46,13 @@ struct Account {
   std::optional<pb::Status> status;  // absent for a router that was dead when its run ended
   std::vector<TimedEvent> events;    // oldest first, without the routine ones
   bool is_on_panel = true;           // else it was asked for its status only: see panel.h
+  Json process;                      // as in a status, of a router that is asked now
 
   void add_event(const Json& event);
   bool holds(const std::string& id) const;
+  // By its own word: how many routers it is joined to, with itself and without convicts; and whether most are not.
+  size_t partition() const;
+  bool is_cut_off() const { return status && 2 * partition() < status->mesh_routers(); }
 };
 
 struct Silence {

@@ -21,23 +21,45 @@ Duration time_for(const pb::Exclusion& verdict, const pb::Status& holder) {
   return is_new || verdict.verdict() == "congested" ? kTimeToSpread : kTimeToSettle;
 }
 
-// Those that hold most of the items, and then those that reach most routers. Each puts only its own verdicts, so those
-// that a liar makes up crowd out nobody else's.
-std::map<std::string, Names> askers_for(const Items& items, const Items& links, const Accounts& accounts, size_t most) {
-  std::vector<std::tuple<size_t, uint32_t, std::string, Names>> all;
+struct Asker {
+  const Account* account;
+  Names items;
+  size_t most_holders = 0;  // of any of those
+
+  auto rank() const { return std::tuple(most_holders, items.size(), account->status->reachable_routers()); }
+};
+
+// The best first. Each puts only its own verdicts, and what many hold goes before what few do. So verdicts that are
+// stale, or made up, crowd out nobody else's.
+std::vector<Asker> ranked_askers(const Items& items, const Accounts& accounts) {
+  std::vector<Asker> all;
+  std::map<std::string_view, size_t> holders;
   for (const Account& account : accounts.heard) {
-    Names own;
+    Asker& asker = all.emplace_back(Asker{&account});
     for (const pb::Exclusion& one : account.status->exclusions()) {
-      if (items.contains(one.id())) own.push_back(one.id());
+      if (!items.contains(one.id())) continue;
+      asker.items.push_back(one.id());
+      ++holders[one.id()];
     }
-    all.emplace_back(own.size(), account.status->reachable_routers(), account.name, own);
   }
-  std::ranges::stable_sort(all, std::greater(),
-                           [](const auto& one) { return std::pair(std::get<0>(one), std::get<1>(one)); });
+  for (Asker& asker : all) {
+    for (const std::string& item : asker.items) asker.most_holders = std::max(asker.most_holders, holders[item]);
+  }
+  std::ranges::stable_sort(all, std::greater(), &Asker::rank);
+  return all;
+}
+
+// Routers that are cut off take no other's place. Beside others, they are asked only if something is left to sign for.
+std::map<std::string, Names> askers_for(const Items& items, const Items& links, const Accounts& accounts, size_t most) {
+  const bool are_all_cut_off = std::ranges::all_of(accounts.heard, &Account::is_cut_off);
+  std::map<bool, size_t> taken;
   std::map<std::string, Names> askers;
-  for (auto& [count, reach, name, own] : std::span(all).first(std::min(all.size(), most))) {
-    std::ranges::set_intersection(items, links, std::back_inserter(own));
-    askers[name] = std::move(own);
+  for (Asker& asker : ranked_askers(items, accounts)) {
+    const bool is_aside = asker.account->is_cut_off() && !are_all_cut_off;
+    if (++taken[is_aside] > most) continue;
+    std::ranges::set_intersection(items, links, std::back_inserter(asker.items));
+    if (is_aside && asker.items.empty()) continue;
+    askers[asker.account->name] = std::move(asker.items);
   }
   return askers;
 }
@@ -83,11 +105,11 @@ Names Briefing::situation_in(const Accounts& accounts) const {
   Names parts;
   for (const auto& [item, time] : claims_in(accounts)) parts.push_back(item);
   for (const Account& account : accounts.heard)
-    parts.push_back(account.name + " " + std::to_string(account.status->reachable_routers()));
+    parts.push_back(account.name + " " + std::to_string(account.partition()));
   return parts;
 }
 
-const Accounts& Briefing::gather() {
+Accounts& Briefing::gather() {
   Accounts& accounts = read();
   if (accounts.heard.empty()) return accounts;
   const bool is_known = remembered_ && std::chrono::steady_clock::now() < remembered_->until &&

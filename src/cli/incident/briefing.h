@@ -10,12 +10,14 @@ class Briefing {
  public:
   enum class Of : uint8_t { kVerdicts, kLinks, kBoth };
 
-  Briefing(Mesh mesh, Of subject) : inquiry_(std::move(mesh)), subject_(subject) {}
+  Briefing(Mesh mesh, Of subject, Inquiry::Scope scope = {}) : inquiry_(std::move(mesh), scope), subject_(subject) {}
 
   const Mesh& mesh() const { return inquiry_.mesh(); }
   // With their support, if any router was heard. While nothing changes, that is asked for only now and then. Valid
   // until the next call.
-  const Accounts& gather();
+  Accounts& gather();
+  // The same, with nothing signed.
+  Accounts& read();
   void renew_trust() { inquiry_.renew_trust(); }
   // As of the last gather(), unless that was of verdicts only. See map_of() and qualify_links().
   const std::optional<pb::Status>& map() const { return map_; }
@@ -30,7 +32,6 @@ class Briefing {
   };
 
   static Items newcomers(const Claims& first, const Claims& claims);
-  Accounts& read();
   Claims claims_in(const Accounts& accounts) const;
   Names situation_in(const Accounts& accounts) const;
   bool find_support(Accounts& accounts);

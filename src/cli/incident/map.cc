@@ -173,21 +173,38 @@ pb::KnownLink link_from(std::vector<pb::KnownLink> votes, size_t maps, const Sig
   return link;
 }
 
-// Routers that die together leave their last word that the links between them are up.
+// What its ends say of a link now, if any is heard.
+std::optional<bool> is_up_by_its_ends(const pb::KnownLink& link, const std::map<std::string, const Account*>& heard) {
+  std::optional<bool> is_up;
+  for (const int end : {0, 1}) {
+    const auto found = heard.find(link.ends(end));
+    if (found == heard.end()) continue;
+    const auto is_it = [&](const pb::Neighbor& one) { return one.name() == link.ends(1 - end) && one.state() == "up"; };
+    is_up = is_up.value_or(true) && std::ranges::any_of(found->second->status->neighbors(), is_it);
+  }
+  return is_up;
+}
+
+// Beyond the reach of those that drew the map, it has only last words. There a link is up if its own ends say so now.
 void mark_unreachable(pb::Status& map, const Accounts& accounts) {
+  std::map<std::string, const Account*> heard;
+  std::map<std::string, const Account*> cut_off;  // their maps may have been outvoted
+  for (const Account& account : accounts.heard) {
+    heard[account.name] = &account;
+    if (account.is_cut_off()) cut_off[account.name] = &account;
+  }
   std::multimap<std::string, std::string> joined;
   for (const pb::KnownLink& link : map.links()) {
     // A router that is cut off cannot prove that its links are down, but knows no better of those beyond them.
     const bool may_work = link.state() == "disputed" || (link.state() == kUnproven && !accounts.may_be_behind());
-    if (works(link) || may_work || (link.is_up() && !is_down(link)))
+    if ((works(link) || may_work || (link.is_up() && !is_down(link))) && is_up_by_its_ends(link, cut_off) != false)
       joined.insert({{link.ends(0), link.ends(1)}, {link.ends(1), link.ends(0)}});
   }
   std::set<std::string> reached;
-  for (const auto* those : {&accounts.heard, &accounts.convicts}) {
-    for (const Account& account : *those) take_all_from(account.status->name(), joined, reached);
-  }
+  for (const std::string& name : mapmakers(accounts)) take_all_from(heard.at(name)->status->name(), joined, reached);
   for (pb::KnownLink& link : *map.mutable_links()) {
-    if (works(link) && !reached.contains(link.ends(0))) link.set_state("unreachable");
+    const bool is_reached = reached.contains(link.ends(0)) && reached.contains(link.ends(1));
+    if (works(link) && !is_reached && is_up_by_its_ends(link, heard) != true) link.set_state("unreachable");
   }
 }
 

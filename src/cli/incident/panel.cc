@@ -17,14 +17,16 @@ Names panel_of(std::vector<const Account*> heard) {
   if (seats < heard.size())
     std::ranges::sort(heard, {}, [](const Account* one) { return std::hash<std::string>()(one->name); });
   Names panel;
-  std::map<std::pair<std::string_view, uint32_t>, size_t> holders;  // by id and epoch
-  std::map<uint32_t, size_t> claimants;                             // by f, which may be being raised
+  using Blame = std::set<std::pair<std::string_view, uint32_t>>;  // ids and epochs
+  // By f too, which may be being raised, and by whether they are cut off, and so have missed events.
+  std::map<std::tuple<uint32_t, bool, Blame>, size_t> alike;
   for (const Account* account : heard) {
-    bool is_needed = ++claimants[account->status->max_compromised()] <= seats;
+    Blame held;
     for (const pb::Exclusion& one : account->status->exclusions()) {
-      if (is_blame(one.verdict())) is_needed |= ++holders[{one.id(), one.epoch()}] <= seats;
+      if (is_blame(one.verdict())) held.emplace(one.id(), one.epoch());
     }
-    if (is_needed) panel.push_back(account->name);
+    if (++alike[{account->status->max_compromised(), account->is_cut_off(), std::move(held)}] <= seats)
+      panel.push_back(account->name);
   }
   return panel;
 }

@@ -10,8 +10,9 @@ namespace tallymesh::incident {
 // Most of so many routers are correct, whatever the mesh's f.
 inline constexpr size_t kManyRouters = 2 * limits::kHighestF + 1;
 
-// All of them, unless they are many. Else 2f + 1, and for each blame as many of its holders: so blame that only a few
-// hold is looked into as well as any. The same routers are preferred each time, from all over the mesh.
+// All of them, unless they are many. Else 2f + 1 of each group that holds the same blame: so blame that only a few hold
+// is looked into as well as any, and those that lack it can show its pardon. The same routers are preferred each time,
+// from all over the mesh.
 Names panel_of(std::vector<const Account*> heard);
 
 }  // namespace tallymesh::incident

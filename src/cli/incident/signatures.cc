@@ -105,6 +105,12 @@ wire::Certificate latest_for(const wire::Certificate& shown, const Mesh& mesh, c
   return shown;
 }
 
+// One that was not heard is taken to be where the others are.
+bool is_cut_off(const std::string& signer, const Accounts& accounts) {
+  const auto own = std::ranges::find(accounts.heard, signer, &Account::name);
+  return own != accounts.heard.end() ? own->is_cut_off() : std::ranges::all_of(accounts.heard, &Account::is_cut_off);
+}
+
 }  // namespace
 
 struct Signatures::Question {
@@ -209,7 +215,11 @@ void Signatures::weigh_keys(const Accounts& accounts, Support& support) {
   Credentials credentials(*accounts.scrutiny->key, mesh_.operator_key().parent_path());
   for (const auto& [key, signer] : signers_) credentials.add(signer.certificate.envelope);
   Names heard;
-  for (const Account& account : accounts.heard) heard.push_back(account.name);
+  for (const bool is_cut_off : {false, true}) {  // those may lack a pardon
+    for (const Account& account : accounts.heard) {
+      if (account.is_cut_off() == is_cut_off) heard.push_back(account.name);
+    }
+  }
   heard.resize(std::min(heard.size(), std::max(support.f, credentials.most_compromised().value_or(0)) + 1));
   ask_for_credentials(mesh_, heard, credentials);
   support.f = credentials.most_compromised().value_or(support.f);
@@ -260,6 +270,7 @@ Support Signatures::weigh(const Accounts& accounts) {
     if (const auto next = std::next(one); next != signers_.end() && next->first.first == certificate.id) continue;
     const double as_of = static_cast<double>(std::min<uint64_t>(latest.time_ms(), uint64_t{UINT32_MAX} * 1000)) / 1000;
     support.signers.push_back({certificate.name, number(certificate.id), as_of, holds});
+    support.signers.back().is_cut_off = is_cut_off(certificate.name, accounts);
     for (const auto& [router, generation] : convicts_in(latest)) {
       if (shown.contains(router)) {
         const std::vector<verdict::Record::Party>& blamed = shown.at(router)->proofs[0]->blamed;

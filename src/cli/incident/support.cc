@@ -67,6 +67,10 @@ std::string Support::text() const {
     return fmt::format("This answer may be behind: of {}, fewer than {} sign that it lacks no conviction.",
                        signers_text(*this), needed);
   }
+  if (is_cut_off()) {
+    return fmt::format("This answer may be behind: it is held by {}, but too few of them reach most of the mesh.",
+                       signers_text(*this));
+  }
   return fmt::format("Held by {}, with f = {}.{}", signers_text(*this), f,
                      is_checked ? "" : " Their keys are not checked, as operator.pub is not at hand.");
 }

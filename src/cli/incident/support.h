@@ -18,6 +18,7 @@ struct Support {
     double as_of = 0;  // by its own clock, in Unix seconds
     Items holds;
     bool holds_more = false;  // a conviction that no router asked shows
+    bool is_cut_off = false;  // so it vouches for what it holds, and not that the mesh holds no more
   };
 
   std::vector<Signer> signers;  // by name. No convict or dead key is among them
@@ -29,10 +30,11 @@ struct Support {
   Items too_new;            // these came while the tool waited for others, and are left for the next answer
 
   bool has_enough_signers() const { return signers.size() >= needed; }
+  bool is_cut_off() const { return signers.size() - std::ranges::count_if(signers, &Signer::is_cut_off) < needed; }
   // The router that is asked chooses which answers to pass on. So that no conviction is left out takes as many signers
   // as that one is held.
   bool may_lack_a_conviction() const;
-  bool may_be_behind() const { return !has_enough_signers() || may_lack_a_conviction(); }
+  bool may_be_behind() const { return !has_enough_signers() || is_cut_off() || may_lack_a_conviction(); }
   Names holders_of(const std::string& item) const;
   bool bears_out(const std::string& item) const { return holders_of(item).size() >= needed; }
   // The middle one of the signers' times. There must be a signer.

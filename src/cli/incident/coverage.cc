@@ -1,0 +1,98 @@
+#include "cli/incident/coverage.h"
+
+#include <fmt/format.h>
+
+#include "cli/incident/story.h"
+
+namespace tallymesh::incident {
+namespace {
+
+size_t size_of_mesh(const Accounts& accounts) {
+  std::vector<size_t> claims = {0};
+  for (const Account& account : accounts.heard) claims.push_back(account.status ? account.status->mesh_routers() : 0);
+  std::ranges::sort(claims);
+  return claims[claims.size() / 2];
+}
+
+}  // namespace
+
+Coverage::Coverage(const Mesh& mesh, const Accounts& accounts, Of subject, const Names& everyone)
+    : subject_(subject),
+      heard_(accounts.heard.size()),
+      silent_(accounts.silent),
+      set_aside_(accounts.set_aside),
+      nameless_(mesh.clashes()),
+      support_(accounts.support) {
+  std::ranges::copy(mesh.impostors(), std::back_inserter(nameless_));
+  for (const std::string& name : mesh.without_listeners())
+    silent_.push_back({name, name + " has no `noc` setting, so a NOC cannot ask it"});
+  std::set<std::string> missing(everyone.begin(), everyone.end());
+  for (const Silence& silence : silent_) missing.insert(silence.router);
+  for (const std::string& name : set_aside_) missing.erase(name);
+  for (const Account& account : accounts.heard) {
+    if (account.status) missing.erase(account.name);
+    if (account.is_cut_off()) cut_off_.push_back(account.name);
+    if (accounts.scrutiny && accounts.scrutiny->standing("convicted:" + account.name) == Standing::kProven)
+      only_convicts_.push_back(account.name);
+  }
+  if (only_convicts_.size() < heard_) only_convicts_.clear();
+  not_heard_.assign(missing.begin(), missing.end());
+  const size_t routers = size_of_mesh(accounts);
+  not_asked_ = routers - std::min(routers, heard_ + silent_.size());
+}
+
+void Coverage::add_cut(const std::string& list, size_t left_out, const std::string& router) {
+  if (left_out == 0) return;
+  cuts_[list].left_out += left_out;
+  if (!router.empty()) cuts_[list].routers.push_back(router);
+}
+
+void Coverage::set_empty(bool has_gaps) {
+  is_empty_ = true;
+  has_gaps_ = has_gaps;
+}
+
+std::string Coverage::shortfall() const {
+  if (heard_ == 0 || (support_ && support_->may_be_behind())) return "the answer may be behind; ask another router";
+  if (!cuts_.empty()) return "the answer is not complete: a list is cut";
+  if (subject_ == Of::kMesh) return "";
+  if (!silent_.empty()) return "the answer is not complete: not every router answered";
+  if (!only_convicts_.empty()) return "the answer may be false: it is only the word of a convict";
+  if (is_empty_ && (!set_aside_.empty() || (subject_ == Of::kEveryRouter && not_asked_ > 0)))
+    return "the answer is not complete: nothing was found, but not every router was heard";
+  return has_gaps_ ? "the answer is not complete: nothing was found, but not all of that time is on record" : "";
+}
+
+Names Coverage::caveats() const {
+  Names all = nameless_;
+  if (!silent_.empty()) all.push_back(silence_text(silent_));
+  if (!cut_off_.empty()) all.push_back("cut off from most of the mesh: " + in_words(cut_off_));
+  if (!set_aside_.empty() && subject_ != Of::kMesh)
+    all.push_back(fmt::format("the word of convicts is left out: {}", in_words(set_aside_)));
+  if (!only_convicts_.empty()) all.push_back("only convicts were heard: " + in_words(only_convicts_));
+  for (const auto& [list, cut] : cuts_) {
+    all.push_back(fmt::format("the list `{}` is cut: it lacks {} more{}", list, cut.left_out,
+                              cut.routers.empty() ? "" : ", of " + in_words(cut.routers)));
+  }
+  if (support_ && support_->may_be_behind()) all.push_back(support_->text());
+  return all;
+}
+
+Json Coverage::json() const {
+  Json all = {{"complete", is_complete()}, {"caveats", caveats()},      {"silent", silent_},
+              {"not_heard", not_heard_},   {"not_asked", not_asked_},   {"cut_off", cut_off_},
+              {"convicted", set_aside_},   {"left_out", Json::object()}};
+  for (const auto& [list, cut] : cuts_) all["left_out"][list] = cut.left_out;
+  if (!is_complete()) all["shortfall"] = shortfall();
+  if (support_) all.update(support_->json());
+  if (heard_ == 0) all["may_be_behind"] = true;
+  return all;
+}
+
+std::string silence_text(const std::vector<Silence>& silent) {
+  Names names;
+  for (const Silence& silence : silent) names.push_back(silence.router);
+  return fmt::format("no answer from {} ({})", in_words(names), silent.at(0).why);
+}
+
+}  // namespace tallymesh::incident
