@@ -6,7 +6,7 @@
 
 **Cause.** "Never paused" was the monotonic clock's zero. So the first harm counted as a relapse, and its pause was four times nothing. A bucket that had never come home had the same mistake.
 
-**Fix.** Both begin at `Instant::min()`.
+**Fix.** An `Instant` that was not set is [never](../never.md), and not the boot.
 
 **Test.** `ASuspectsFirstPause.IsAsLongOnAHostThatHasJustBooted`. It fails with the fix switched off.
 

@@ -62,14 +62,14 @@ void Crew::carry_on(size_t thread) noexcept {
     const Outcome outcome = carry_(thread);
     const auto now = std::chrono::steady_clock::now();
     if (outcome == Outcome::kCarried) {
-      last_carried_ = std::chrono::time_point_cast<Duration>(now);
+      last_carried_ = instant_of(now);
       if (thread > 0) ++helped_batches_;
     } else {
       time_spun = std::max(time_spun, spun_before + std::min<Nanoseconds>(now - began, 5us));
-      if (outcome == Outcome::kEnough || now >= last_carried_.load() + patience_.load()) break;
+      if (outcome == Outcome::kEnough || instant_of(now) >= last_carried_.load() + patience_.load()) break;
       spin();
     }
-    goes_on = now < ends_.load();
+    goes_on = instant_of(now) < ends_.load();
   }
   spun_ns_ += std::exchange(time_spun, {}).count();
 }

@@ -41,7 +41,7 @@ class EgressDrop {
   Instant came_{};                       // to the socket: what was read last
   Instant late_since_ = Instant::max();  // without gaining
   Duration wait_then_{};
-  Instant last_late_ = Instant::min();
+  Instant last_late_ = Instant::never();
   bool is_counting_ = false;
   std::array<uint32_t, 4096> packets_{};  // of late, by the hash of their flow
   uint64_t all_packets_ = 0;

@@ -47,7 +47,7 @@ class Daemon::Loop final : private Host {
   friend Daemon;
 
   MeshTime wall_clock() const;
-  Duration clock_offset() const { return wall_clock().time_since_epoch() - read_clock().time_since_epoch(); }
+  Duration clock_offset() const { return wall_clock().time_since_epoch() - read_clock().uptime(); }
   void open_tun();
   void watch_underlay();
   RouterConfig for_router(const DaemonConfig& config) const;

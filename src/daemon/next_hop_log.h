@@ -54,7 +54,7 @@ class NextHopLog {
   Descriptor rule_changes_;
   Descriptor wake_;
   std::atomic<bool> is_reading_rules_ = true;
-  std::atomic<Instant> last_policy_ = Instant::min();  // max() while it lasts
+  std::atomic<Instant> last_policy_ = Instant::never();  // max() while it lasts
   std::atomic<Instant> kept_since_ = Instant::max();
   std::atomic<bool> has_other_tables_ = false;
   std::atomic<Instant> oldest_packet_{};

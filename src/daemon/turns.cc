@@ -42,7 +42,7 @@ void Turns::take() {
 void Turns::wake_by(Instant when) {
   if (when >= alarm_) return;
   alarm_ = when;
-  timer_.expires_at(when);
+  timer_.expires_at(std::chrono::steady_clock::time_point(when.uptime()));
   timer_.async_wait([this](std::error_code cancelled) {
     if (cancelled) return;
     alarm_ = Instant::max();

@@ -13,7 +13,10 @@
 
 namespace tallymesh {
 
-inline Instant read_clock() { return std::chrono::time_point_cast<Duration>(std::chrono::steady_clock::now()); }
+inline Instant instant_of(std::chrono::steady_clock::time_point time) {
+  return Instant(std::chrono::duration_cast<Duration>(time.time_since_epoch()));
+}
+inline Instant read_clock() { return instant_of(std::chrono::steady_clock::now()); }
 
 class Turns {
  public:

@@ -23,7 +23,7 @@ class LabClock {
 
   // Unix seconds.
   double now() const { return seconds(monotonic_now() + offset_); }
-  double at(Instant instant) const { return seconds(instant.time_since_epoch() + offset_); }
+  double at(Instant instant) const { return seconds(instant.uptime() + offset_); }
   Instant instant_of(double time) const { return Instant(from_seconds(time) - offset_); }
 
   // From the monotonic clock, which all processes of a host share.

@@ -1,6 +1,5 @@
 #include "sim/disk.h"
 
-#include "sim/clock.h"
 #include "sim/shared_work.h"
 
 namespace tallymesh::sim {
@@ -24,11 +23,11 @@ void Disk::begin_sync(Duration now) {
       now + delay_ + kShortestSync + std::chrono::duration_cast<Duration>(kMeanExtraSync * dice_.exponential());
 }
 
-void Disk::report_to(Router& router, Duration now) {
+void Disk::report_to(Router& router, Duration now, Instant by_its_clock) {
   if (syncing_ == 0 || now < sync_ends_) return;
   if (full_ > 0) {
     sync_ends_ = now + kRetryPeriod;
-    return router.on_store_failed(monotonic_time(now), "no space left on device");
+    return router.on_store_failed(by_its_clock, "no space left on device");
   }
   const uint64_t ticket = unsynced_[syncing_ - 1].ticket;
   for (; syncing_ > 0; --syncing_, unsynced_.pop_front()) {
@@ -37,7 +36,7 @@ void Disk::report_to(Router& router, Duration now) {
     if (write.value->empty()) durable_.erase(write.key);
   }
   if (!unsynced_.empty()) begin_sync(now);
-  router.on_stored(monotonic_time(now), ticket);
+  router.on_stored(by_its_clock, ticket);
 }
 
 Disk::Contents Disk::contents() const { return {durable_.begin(), durable_.end()}; }

@@ -18,7 +18,7 @@ class Disk {
 
   void write(Duration now, uint64_t ticket, const std::string& key, const std::string& value);
   // Tells the router of the fsync that has returned by now, if any.
-  void report_to(Router& router, Duration now);
+  void report_to(Router& router, Duration now, Instant by_its_clock);
 
   Contents contents() const;
   // What `disk: old` goes back to.

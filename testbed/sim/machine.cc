@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "sim/clock.h"
-
 namespace tallymesh::sim {
 namespace {
 
@@ -61,11 +59,11 @@ void Machine::run() {
   if (!router_) boot();
   const uint64_t checked = crypto::work().verifications;
   const auto began = world_.options.times_steps ? std::optional(thread_cpu_time()) : std::nullopt;
-  disk_.report_to(*router_, now_);
+  disk_.report_to(*router_, now_, read_clock());
   if (read_socket()) {
     serve_customers(router_.get());
     processor_.on_turn();
-    router_->poll(monotonic_time(now_));
+    router_->poll(read_clock());
   }
   if (began) {
     // Routers share nearly all their signature checks here, so those are added.
@@ -81,7 +79,7 @@ void Machine::run() {
 // True if it is time to poll. Where everything is charged, a turn lasts as in the daemon: until the socket is empty, or
 // as much has been read as it holds.
 bool Machine::read_socket() {
-  const Instant now = monotonic_time(now_);
+  const Instant now = read_clock();
   if (!turn_) turn_ = Turn{.relay_at = now_ + limits::kNoticeablePause};
   const Duration deadline = processor_.charges_everything() ? now_ + world_.tick : time_in_tick() + kLongestRead;
   bool is_over = !processor_.charges_everything();
@@ -102,10 +100,12 @@ bool Machine::read_socket() {
   return is_over;
 }
 
+// An intruder keeps its plans through a reboot, and so needs a clock that runs on.
 void Machine::boot() {
+  if (std::exchange(has_lost_memory_, false) && !intruder_) up_since_ = now_ - kUptimeAfterAReboot;
   const scenario::Plan& plan = world_.plan;
   const Boot boot{.seed = plan.secret("boot", uint64_t{world_.options.redraw} << 48 | boots_++ << 16 | number(id_)),
-                  .now = monotonic_time(now_),
+                  .now = read_clock(),
                   .wall_clock = true_time(now_) + clock_error_,
                   .stored = disk_.contents(),
                   .is_whole = mark_ && Boot::is_mark_valid(*mark_, clock_error_),
@@ -122,7 +122,7 @@ void Machine::boot() {
 }
 
 void Machine::serve_customers(Router* router) {
-  if (world_.start) customers_.send(now_ - *world_.start, router, monotonic_time(now_));
+  if (world_.start) customers_.send(now_ - *world_.start, router, read_clock());
 }
 
 void Machine::crash(scenario::Disk aftermath) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "base/pacing.h"
+#include "sim/clock.h"
 #include "sim/customers.h"
 #include "sim/disk.h"
 #include "sim/event_log.h"
@@ -37,7 +38,7 @@ class Machine final : private Host {
   // Calls nest: it runs again once every crash and pause has ended.
   void crash(scenario::Disk aftermath);
   // With crash(), if the whole machine went down, and not only the router's process.
-  void lose_memory() { mark_.reset(); }
+  void lose_memory() { mark_.reset(), has_lost_memory_ = true; }
   void restore_power() { --crashes_; }
   void pause() { ++pauses_; }
   void resume() { --pauses_; }
@@ -84,6 +85,7 @@ class Machine final : private Host {
   void run();
   bool read_socket();
   void serve_customers(Router* router);
+  Instant read_clock() const { return Instant(now_ - up_since_); }
   // The tick's time, and the work that the router has done in it so far.
   Duration time_in_tick() const { return processor_.is_at_work() ? processor_.free_at() : now_; }
 
@@ -100,6 +102,8 @@ class Machine final : private Host {
   Ticker sharings_{SharedMaps::kPeriod};
 
   Duration now_{};
+  Duration up_since_ = -kUptimeAtFirstBoot;
+  bool has_lost_memory_ = false;
   std::optional<Turn> turn_;
   uint64_t boots_ = 0;
   int crashes_ = 0;

@@ -173,7 +173,7 @@ class Keeper final : Ledger::Listener {
   void on_sealed(Epoch epoch, const std::string& digest) override { sealed[epoch] = digest, on_history(); }
   void on_history() override { mark_ = wall_clock_offset(); }
   Duration wall_clock_offset() const {
-    return clock_.mesh().time_since_epoch() - clock_.adjusted() - clock_.now().time_since_epoch();
+    return clock_.mesh().time_since_epoch() - clock_.adjusted() - clock_.now().uptime();
   }
   void on_pardoned(RouterId) override { ++pardons; }
   bool is_level() const override { return !is_behind; }

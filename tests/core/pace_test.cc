@@ -23,7 +23,7 @@ Shares overfill(size_t buffer, double rate = 1) {
   std::deque<Instant> waiting;
   double tokens = 0, credit = 0, lost = 0, arrived = 0;
   for (int ms = 0; ms < kEnd; ++ms) {
-    const Instant now = Instant() + 1h + ms * 1ms;
+    const Instant now = Instant(1h) + ms * 1ms;
     const double limit = pace.bytes_per_second() / 1000 / kBytes;
     pace.poll(now, limit > 0 && limit < 2);
     for (credit += limit > 0 ? std::min(limit, 2.0) : 2; credit >= 1; --credit) {
@@ -65,7 +65,7 @@ TEST(Pace, SetsNoLimitForAWayThatHasBecomeMuchLonger) {
   for (int ms = 0; ms < 10'000; ++ms) {
     const Duration way = ms < 2000 ? 2ms : ms < 2150 ? 151ms : 300ms;
     const Duration noise = ms % 500 * 1us;
-    pace.on_receipt(Instant() + 1h + ms * 1ms, {.arrived = 1, .arrived_bytes = 1250, .round_trip = way + noise});
+    pace.on_receipt(Instant(1h) + ms * 1ms, {.arrived = 1, .arrived_bytes = 1250, .round_trip = way + noise});
     ASSERT_EQ(pace.bytes_per_second(), 0) << ms;
   }
 }
@@ -75,7 +75,7 @@ TEST(Pace, SetsNoLimitForALongerWayWhoseDelaySwings) {
   bool was_limited = false;
   for (int ms = 0; ms < 10'000; ++ms) {
     const Duration way = ms < 2000 ? 2ms : 300ms + ms % 2000 / 50 * 1ms;
-    pace.on_receipt(Instant() + 1h + ms * 1ms, {.arrived = 1, .arrived_bytes = 1250, .round_trip = way});
+    pace.on_receipt(Instant(1h) + ms * 1ms, {.arrived = 1, .arrived_bytes = 1250, .round_trip = way});
     was_limited |= pace.bytes_per_second() > 0;
   }
   known_bug("longer-way-is-paced", [&] { EXPECT_FALSE(was_limited); });

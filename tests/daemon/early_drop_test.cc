@@ -18,7 +18,7 @@ class EarlyDropTest : public testing::Test {
     return dropped;
   }
 
-  Instant now = Instant{} + 1h;
+  Instant now = Instant(1h);
   EarlyDrop early;
 };
 

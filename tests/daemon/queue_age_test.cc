@@ -13,7 +13,7 @@ TEST(AQueuesAge, IsNeverLessThanThatOfAPacketInIt) {
   std::deque<Instant> queue;
   std::mt19937 dice(1);
   uint64_t reads = 0;
-  for (Instant now{}; now < Instant{} + 100s; now += 1ms) {
+  for (Instant now(0s); now < Instant(100s); now += 1ms) {
     for (size_t more = dice() % 22; more > 0 && queue.size() < kCapacity; --more) queue.push_back(now);
     age.on_turn(now += 1ms, reads);
     for (size_t more = dice() % 20; more > 0 && !queue.empty(); --more, ++reads, queue.pop_front())

@@ -49,7 +49,7 @@ TEST_F(TwoEqualMaps, EachHearOfAFailureOnlyForThemselves) {
   hear(early, kA, 3s, false);
   EXPECT_FALSE(early.is_up(kB, kA));
   EXPECT_TRUE(late.is_up(kA, kB) && late.is_up(kB, kA));
-  EXPECT_EQ(late.failed_at(kA, kB), Instant::min());
+  EXPECT_EQ(late.failed_at(kA, kB), Instant::never());
 
   hear(late, kA, 4s, false);
   EXPECT_EQ(&early.node(kB), &late.node(kB));

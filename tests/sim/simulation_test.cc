@@ -6,6 +6,7 @@
 
 #include "checks/checks.h"
 #include "scenario/samples.h"
+#include "sim/clock.h"
 #include "sim/disk.h"
 #include "sim/fuzz.h"
 
@@ -112,14 +113,37 @@ TEST(Simulation, WrittenRecordsAreJudgedAsThoseInMemory) {
   EXPECT_EQ(read.report.figures, records.report.figures);
 }
 
+// As each start of a router first read its monotonic clock.
+std::vector<Duration> uptimes_of_b(const std::string& crash) {
+  struct Reader : Stage {
+    explicit Reader(std::vector<Duration>& all) : uptimes(&all) {}
+    void on_poll(Insider&, Instant now) override {
+      if (uptimes) std::exchange(uptimes, nullptr)->push_back(now.uptime());
+    }
+    std::vector<Duration>* uptimes;
+  };
+  std::vector<Duration> uptimes;
+  const auto stages = [&](const scenario::Plan&, RouterId id) {
+    return id == RouterId{1} ? std::make_unique<Reader>(uptimes) : nullptr;
+  };
+  Simulation(light_square("events: [{at_s: 1, for_s: 1, crash: [b]" + crash + "}]"), {.stages = stages}).run_until(3s);
+  return uptimes;
+}
+
+TEST(AHostsMonotonicClock, BeginsAnewAtARebootButNotWhenItsRouterRestarts) {
+  using testing::Gt;
+  EXPECT_THAT(uptimes_of_b(", reboot: true"), ElementsAre(Gt(10min), testing::Lt(1s)));
+  EXPECT_THAT(uptimes_of_b(""), ElementsAre(Gt(10min), Gt(10min)));
+}
+
 TEST(Disk, AWriteIsLostInACrashUntilItsFsyncReturns) {
   Simulation run(light_square(""));
   Disk disk(scenario::Dice(1));
   disk.write(0s, 0, "kept", "1");
-  disk.report_to(*run.router("a"), 1s);
+  disk.report_to(*run.router("a"), 1s, monotonic_time(1s));
   disk.write(1s, 0, "lost", "2");
   disk.lose_power(scenario::Disk::kKept);
-  disk.report_to(*run.router("a"), 2s);
+  disk.report_to(*run.router("a"), 2s, monotonic_time(2s));
   EXPECT_THAT(disk.contents(), ElementsAre(testing::Pair("kept", "1")));
   disk.lose_power(scenario::Disk::kOld);
   EXPECT_THAT(disk.contents(), IsEmpty());

@@ -56,7 +56,7 @@ class Penalty {
   struct Figure {
     double value = 0;
     Instant updated{};
-    Instant last_offence = Instant::min();
+    Instant last_offence = Instant::never();
 
     double at(Instant now) const;
     void add(Instant now, double amount);

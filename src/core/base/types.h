@@ -10,6 +10,8 @@
 #include <string_view>
 #include <vector>
 
+#include "base/instant.h"
+
 namespace tallymesh {
 
 using namespace std::chrono_literals;
@@ -55,11 +57,6 @@ using Buffer = std::vector<uint8_t>;
 
 inline Bytes as_bytes(std::string_view text) { return {reinterpret_cast<const uint8_t*>(text.data()), text.size()}; }
 inline std::string_view as_text(Bytes bytes) { return {reinterpret_cast<const char*>(bytes.data()), bytes.size()}; }
-
-using Duration = std::chrono::microseconds;
-
-// A reading of the host's monotonic clock. It means nothing to another router.
-using Instant = std::chrono::time_point<std::chrono::steady_clock, Duration>;
 
 // Time since the Unix epoch as the mesh keeps it: roughly the same at every router.
 using MeshTime = std::chrono::time_point<std::chrono::system_clock, Duration>;

@@ -3,7 +3,7 @@
 namespace tallymesh::forward {
 
 void Barrings::set(const verdict::ExcludedSet& excluded, Instant from) {
-  if (from == Instant::min()) all_.clear();
+  if (from == Instant::never()) all_.clear();
   std::set<Route> fresh;
   for (const auto& [id, exclusion] : excluded.all()) {
     if (verdict::is_blame(exclusion.verdict)) fresh.insert(verdict::route_of(exclusion.routers));

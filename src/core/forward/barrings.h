@@ -9,7 +9,8 @@ class Barrings {
  public:
   enum class Barred { kNever, kAtTimes, kThroughout };
 
-  // The blame in this set holds from then on, and no other. Times never go back, but Instant::min() rewrites the past.
+  // The blame in this set holds from then on, and no other. Times never go back, but Instant::never() rewrites the
+  // past.
   void set(const verdict::ExcludedSet& excluded, Instant from);
   void forget_before(Instant time);
   // As ExcludedSet::bars.

@@ -44,7 +44,7 @@ class OnwardLoads {
 
   void post() const;
   void post(const Passage& passage) const;
-  int64_t second() const { return clock_.now().time_since_epoch() / 1s; }
+  int64_t second() const { return clock_.now().uptime() / 1s; }
 
   const Clock& clock_;
   const routing::Topology& topology_;

@@ -75,7 +75,7 @@ class RecentPackets {
   Ring<Kept> kept_;
   uint64_t first_ = 1;            // the number of kept_[0]
   std::vector<uint64_t> latest_;  // numbers, by egress
-  Instant forgotten_ = Instant::min();
+  Instant forgotten_ = Instant::never();
   Instant resting_until_{};
 };
 

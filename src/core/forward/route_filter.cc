@@ -78,7 +78,7 @@ void RouteFilter::poll() {
   const Instant now = context_.clock.now();
   if (!has_blame_changed_ || barred_at_ > now - limits::kBarringTick) return;
   has_blame_changed_ = false;
-  barred_at_ = context_.links.caught_up() ? now : Instant::min();
+  barred_at_ = context_.links.caught_up() ? now : Instant::never();
   barrings_.forget_before(now - limits::kBarringGrace - limits::kLongestBarring);
   barrings_.set(context_.ledger.excluded(), barred_at_);
 }

@@ -74,7 +74,7 @@ class Circuits {
   wire::CircuitCheck theirs_;  // of the latest round
   std::vector<Instant> round_began_;
   Instant last_check_{};
-  Instant lost_one_ = Instant::min();
+  Instant lost_one_ = Instant::never();
   uint32_t round_ = 0;
   Ticker rounds_{kCheckPeriod};
 

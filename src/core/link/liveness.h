@@ -44,7 +44,7 @@ class Liveness {
   Duration dead_time(Instant now) const;
   // For long enough that what waited for the link may have expired.
   bool was_just_silent(Instant now) const { return silent_until_ >= now - limits::kLate; }
-  void forget_silence() { silent_until_ = Instant::min(); }
+  void forget_silence() { silent_until_ = Instant::never(); }
 
  private:
   Instant hello_overdue() const { return heard_ + hello_period() + limits::kHelloPeriod; }
@@ -55,7 +55,7 @@ class Liveness {
   Duration patience_{};
   Instant heard_;
   Instant grace_until_ = heard_ + limits::kOpeningGrace;
-  Instant silent_until_ = Instant::min();
+  Instant silent_until_ = Instant::never();
   Instant last_probe_{};
   std::optional<Instant> unanswered_since_;
   std::optional<Instant> probed_since_;

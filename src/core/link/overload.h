@@ -97,11 +97,11 @@ class Overload {
   const Clock& clock_;
   Instant polled_;
   // When each symptom was last seen.
-  Instant paused_at_ = Instant::min();
-  Instant lagged_at_ = Instant::min();
-  Instant shed_at_ = Instant::min();
-  Instant storm_at_ = Instant::min();
-  Instant shortage_at_ = Instant::min();
+  Instant paused_at_ = Instant::never();
+  Instant lagged_at_ = Instant::never();
+  Instant shed_at_ = Instant::never();
+  Instant storm_at_ = Instant::never();
+  Instant shortage_at_ = Instant::never();
 
   std::map<Instant, Instant> standstills_;  // when each began, by its end
   Slowness turns_;
@@ -112,8 +112,8 @@ class Overload {
   uint64_t offered_ = 0;
   Neighbors stalled_;
   Neighbors witnesses_;
-  Instant witnessed_at_ = Instant::min();
-  Instant saw_stalls_at_ = Instant::min();
+  Instant witnessed_at_ = Instant::never();
+  Instant saw_stalls_at_ = Instant::never();
   Budget news_{limits::kStormWork, limits::kStormWork};
 };
 

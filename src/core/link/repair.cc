@@ -37,8 +37,8 @@ Instant Outbox::receipt_due(uint64_t below) const {
     return number < below ? flights_[number - floor_].first_sent : Instant::max();
   };
   const Instant first = sent(receipted_);
-  return round_trip_ + spread_ +
-         std::clamp(sent(receipted_ + kBusyDatagrams - 1), first + kBusyReceiptDelay, first + limits::kReceiptDelay);
+  return std::clamp(sent(receipted_ + kBusyDatagrams - 1), first + kBusyReceiptDelay, first + limits::kReceiptDelay) +
+         round_trip_ + spread_;
 }
 
 std::optional<Progress> Outbox::on_receipt(Instant now, const wire::Receipt& receipt) {

@@ -30,7 +30,7 @@ struct HeededWish {
   }
 
   uint64_t bps = 0;
-  Instant last_drop = Instant::min();
+  Instant last_drop = Instant::never();
   Ticker tellings{1s};
   bool has_discarded = false;   // since it last had no wish
   bool is_writing_off = false;  // what the author discards

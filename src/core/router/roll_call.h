@@ -48,7 +48,7 @@ class RollCall {
   uint32_t current_ = 0;
   uint32_t answered_ = 0;
   uint32_t call_after_pause_ = 0;
-  Instant resumed_ = Instant::min();
+  Instant resumed_ = Instant::never();
   std::optional<Instant> first_answer_;
   bool has_questions_ = false;
 };

@@ -20,7 +20,7 @@ constexpr Duration kSpentInAdvance = 2 * limits::kPulsePeriod * 1s;  // by the d
 
 // A host's clock by which it has sealed since the host booted is as good as before the restart.
 void TimeSource::on_start(const Ranges& spent) {
-  const MeshTime booted = clock_.mesh_of(Instant());
+  const MeshTime booted = clock_.mesh_of(Instant(0s));
   for (const auto& range : spent) {
     const bool has_begun = MeshTime(static_cast<int64_t>(range.from) * 1s) <= clock_.mesh() + kSpentInAdvance;
     is_checked_ |= has_begun && MeshTime(static_cast<int64_t>(range.to) * 1s) > booted + kSpentInAdvance;
@@ -154,7 +154,7 @@ void TimeSource::on_resume() {
 
 void TimeSource::on_step() {
   is_checked_ = false;
-  outvoted_until_ = Instant::min();
+  outvoted_until_ = Instant::never();
   step_at_.reset();
   kept_from_ = clock_.now() + limits::kDelta * 1s;
   set_basis(clock_.fresh_basis(), routing::Flooding::News::kBad);

@@ -49,10 +49,10 @@ class TimeSource {
   std::optional<Epoch> counted_round_;
   std::optional<Instant> step_at_;
   Duration least_error_{};  // of those that step then
-  Instant outvoted_until_ = Instant::min();
+  Instant outvoted_until_ = Instant::never();
   Duration told_error_{};
-  Instant stepped_ = Instant::min();  // to the host's time
-  Duration rest_{};                   // after that, before it asks for another such step
+  Instant stepped_ = Instant::never();  // to the host's time
+  Duration rest_{};                     // after that, before it asks for another such step
   bool has_history_ = false;
   bool has_alarmed_ = false;
   bool is_checked_ = false;  // by the operator, or by seals before a restart. A step ends it

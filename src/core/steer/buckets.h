@@ -37,7 +37,7 @@ struct Bucket {
 
   double patience = 0;  // worn down by loss. When it is gone, the bucket looks for a better route
   Duration home_wait = 2 * limits::kPriceLife;  // doubles each time that it must leave again soon after coming home
-  Instant came_home = Instant::min();
+  Instant came_home = Instant::never();
   uint32_t vain_probes = 0;         // in a row, that found another way overloaded too
   Instant rests_until{};            // after the last of those
   std::optional<Instant> leave_at;  // when it next looks for a way round what it shuns

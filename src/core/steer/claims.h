@@ -105,7 +105,7 @@ class Claims {
   Fits fits_;
   HashMap<Route, Losses> losses_;
   HashMap<RouterId, std::vector<Claim>> claims_;  // by egress, the oldest first
-  Instant crowded_until_ = Instant::min();
+  Instant crowded_until_ = Instant::never();
 };
 
 }  // namespace tallymesh::steer

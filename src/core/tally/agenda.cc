@@ -7,7 +7,7 @@
 namespace tallymesh::tally {
 namespace {
 
-int64_t tick_of(Instant time) { return time.time_since_epoch() / limits::kAccountTick; }
+int64_t tick_of(Instant time) { return time.uptime() / limits::kAccountTick; }
 
 void expect_segment(const Segment* segment) {
   if (segment) prefetch(*segment);

@@ -34,7 +34,7 @@ class Floors {
   // A leaky bucket, which every packet fills: so a flood is promised nothing.
   struct Meter {
     Instant empty_at{};
-    Instant exceeded = Instant::min();
+    Instant exceeded = Instant::never();
     double floor = 0;
     std::optional<uint64_t> certificates;  // seen when that was worked out, if it follows from them alone
   };

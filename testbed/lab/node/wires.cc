@@ -18,7 +18,7 @@ bool Wires::carry(const Daemon& daemon, RouterId from, Bytes datagram) {
   // A daemon that works in batches looks only once a turn, so delays are rounded to the nearest turn.
   const Duration rounding = daemon.config().batch / 2;
   bool arrives_now = false;
-  for (const scenario::Arrival& arrival : wires_.at(from).carry(daemon.now().time_since_epoch(), datagram.size())) {
+  for (const scenario::Arrival& arrival : wires_.at(from).carry(daemon.now().uptime(), datagram.size())) {
     if (!arrives_now && arrival.delay <= rounding && !arrival.flipped_bit) {
       arrives_now = true;
     } else {
