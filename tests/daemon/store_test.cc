@@ -444,7 +444,7 @@ TEST_F(DatabaseTest, AStoreOnASlowDiskDoesNotEmptyItsLogWithThePulse) {
 TEST_F(DatabaseTest, AWriteIsOverdueAfterTwoSecondsInWhichTheProcessRan) {
   Store store(std::make_unique<Database>(folder.path()), {[](uint64_t) {}, [](const std::string&) {}});
   store.fail_writes(true);
-  Instant now;
+  Instant now(0s);
   for (; now < Instant(5s); now += 10ms) ASSERT_FALSE(store.is_overdue(now));
   store.write(1, "a", "a");
   EXPECT_FALSE(store.is_overdue(now += 60s));
