@@ -57,7 +57,8 @@ class MadeUpRouter:
         for at in self.convicts:
             self.convict(at)
         self.add_verdicts(self.routers[100 + 30 * F:], accused, blameless, congested)
-        self.ids = sorted(one for one in self.exclusions if not one.startswith("congested"))
+        self.ids = {kind: sorted(one for one in self.exclusions if one.startswith("congested") == kind)
+                    for kind in (False, True)}
         brief = self.status()
         routers = {"routers": [{"name": one.name, "id": one.id, "generation": 1} for one in self.routers]}
         self.prepared = {name: json.dumps(reply) for name, reply in {
@@ -112,8 +113,9 @@ class MadeUpRouter:
         if not item.startswith("run:"):
             return item in self.exclusions
         _, digest, first = item.split(":", 2)
-        at = bisect.bisect_left(self.ids, first)
-        return sha256("".join(one + "\n" for one in self.ids[at:at + 32]).encode()).hexdigest().startswith(digest)
+        ids = self.ids[first.startswith("congested")]
+        at = bisect.bisect_left(ids, first)
+        return sha256("".join(one + "\n" for one in ids[at:at + 32]).encode()).hexdigest().startswith(digest)
 
     def begin_canvass(self, challenge: int, items: list[str]) -> None:
         query = forge.pb.Query(challenges=[challenge], items=items).SerializeToString()

@@ -1,7 +1,7 @@
 # map-from-the-boaster: a liar drew the operator's map, or set the date of a verdict
 
 **State:** partly fixed; the rest is impossible.
-**Known issue:** If every router that `tally` asks is compromised, they can have sound links shown as `unproven`, show a link as up that is not, hide any verdict but a conviction, have a conviction shown as `unproven`, or have `watch` report a verdict that nobody signs for; and the state `full`, and the date of a verdict, go by most of those asked. Ask 2f + 1 routers.
+**Known issue:** If every router that `tally` asks is compromised, they can have sound links shown as `unproven`, show a link as up that is not, hide `congested`, hide any other verdict but a conviction behind one that they make up, or have `watch` report a verdict that nobody signs for; and the state `full`, and the date of a verdict, go by most of those asked. Ask 2f + 1 routers.
 
 **How it showed.** A router that claimed to reach most others had healthy links shown as accused or down, blanked the page's map,
 or froze it with 30,000 routers. One liar could set the date in "Since".
@@ -48,4 +48,9 @@ A third cut one of two correct routers off before a real `unstable` verdict: the
 The expected failure demands `up`, and gets `unproven`. Signers are asked only about what is to be shown, so liars can still leave things out. `test_signed_answers.py -k only_f_routers` fails without this.
 
 A second reader found two more things that lone liars can do. One gave a true convict a namesake that does not exist: the conviction is then `unproven`, and the exit status 0, although the signers hold it.
-A correct router that lacks a certificate of the operator's folder looks much the same. Another logged a verdict that its status lacked, and `watch` printed it without signers, as it does one that has been replaced. Both are expected failures in `test_thinned_answers.py`.
+A correct router that lacks a certificate of the operator's folder looks much the same. Another logged a verdict that its status lacked, and `watch` printed it without signers, as it does one that has been replaced. The second is an expected failure in `test_thinned_answers.py`.
+
+**Narrowed again.** A conviction that is given under a namesake's name no longer counts as shown, so the answer may be behind. A signer's own list of convicts counts, even if the asker has left the item out of its query.
+And each signer signs how many verdicts it holds: if at most f routers are heard and they show fewer, the answer may be behind. So a lone liar can no longer have "Nothing is excluded" said with status 0.
+See `test_a_liar_cannot_hide_an_accusation_in_silence` and `test_a_liar_cannot_have_a_true_conviction_doubted_by_giving_it_a_namesake`. It costs an answer at one router its status 0 if new verdicts come between its status and the signatures at every try for 3 s.
+Links that are down were not counted likewise, as that would cost each signer a walk of the map for each query.

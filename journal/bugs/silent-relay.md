@@ -1,7 +1,6 @@
 # silent-relay: one neighbour can keep a router's answers from being signed
 
-**State:** not reached.
-**Known issue:** A compromised router that passes on no queries can make every answer of a neighbour with few links "may be behind", although there is a way round it to enough signers. Ask another router.
+**State:** fixed.
 
 **How it showed.** Found by a tester, in the simulator. With f = 2, a had the neighbours b and d, both of which led to p, with q behind it. b dropped every query, and a got two signers at each try.
 
@@ -9,4 +8,8 @@
 
 **What might end it.** The asker could route a try round the first hops that left the last one unanswered. No answer is wrong meanwhile, and the tool tries other routers if it is given any.
 
-**Test.** `ACanvass.GetsMoreThanFSignersPastANeighborThatPassesOnNothing` is expected to fail.
+**Fix.** A query goes round the routers by which those of the last 5 s went unanswered, where there is another way. So the second try does.
+
+**Test.** `ACanvass.GetsMoreThanFSignersPastANeighborThatPassesOnNothing`.
+
+**Cost.** The first try still waits its second. Routes can be longer for 5 s.

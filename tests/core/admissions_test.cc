@@ -3,6 +3,7 @@
 
 #include "core/chain.h"
 #include "core/keeper.h"
+#include "router/holdings.h"
 
 namespace tallymesh::audit {
 namespace {
@@ -45,6 +46,26 @@ TEST(Congested, IsNeitherShownNorAnnouncedUntilTheDiskConfirmsIt) {
   chain.wait(100ms);
   EXPECT_THAT(chain[0].verdicts(), ElementsAre("congested:a"));
   EXPECT_THAT(chain[1].verdicts(), ElementsAre("congested:a"));
+}
+
+TEST(Congested, IsSignedForInRuns) {
+  Chain chain(wire::kIdsInARun);
+  for (size_t router = 0; router < wire::kIdsInARun; ++router) at(chain, router).admit();
+  chain.wait(60s);
+  std::vector<std::string> held;
+  for (const auto& [router, one] : at(chain, 0).in_force()) held.push_back(one->id());
+  ASSERT_EQ(held.size(), wire::kIdsInARun);
+  std::ranges::sort(held);
+  std::vector<std::string_view> ids(held.begin(), held.end());
+  pb::Query query;
+  query.add_challenges(1);
+  query.add_items(wire::run_item(ids));
+  ids[20] = "congested:nobody";
+  query.add_items(wire::run_item(ids));
+  const auto answer = Holdings(chain[0].auditor.context, at(chain, 0)).answer(as_bytes(query.SerializeAsString()));
+  const pb::Holding says = wire::peek<pb::Holding>(answer.value()).value();
+  EXPECT_TRUE(wire::holds(says, 0));
+  EXPECT_FALSE(wire::holds(says, 1));
 }
 
 TEST(Congested, SaysThatItCannotTellOnlyUntilItHasCountedCause) {

@@ -1,7 +1,5 @@
 """Open bugs in what `tally explain` says of verdicts and of customers."""
 import json
-import re
-import subprocess
 
 from known_bug import known_bug
 from labs import ROOT, scenario_file, tally
@@ -9,15 +7,6 @@ from namespaces import eventually, needs_root
 from plain_mesh import Mesh, Stream
 from test_complaint import figures, send_as_acme
 from test_flooded_egress import slow_the_host
-
-
-def test_every_one_of_thousands_of_congested_routers_is_borne_out():
-    # A try has 3,000 signed for. The router's ration of queries leaves no time for a third, on any machine.
-    sizes = "--routers 8700 --accused 0 --blameless 0 --congested 8000 --repeats 1".split()
-    said = subprocess.run([ROOT / "bench/explain.py", *sizes], stdout=subprocess.PIPE, text=True, check=True).stdout
-    borne_out = int(re.search(r"status 0, (\d+) of 8020 verdicts borne out", said)[1])
-    with known_bug("many-verdicts-unproven"):
-        assert borne_out == 8020
 
 
 def test_an_accomplice_that_only_lies_is_not_said_to_have_hurt_the_victim(tmp_path):

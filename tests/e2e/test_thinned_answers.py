@@ -146,5 +146,4 @@ def test_a_liar_cannot_have_a_true_conviction_doubted_by_giving_it_a_namesake(me
     liar = mesh.liar("a", claiming(f"convicted:x#{Signer(mesh.folder / 'x').id}", evidence))
     reply = answer("explain", *mesh.sockets(liar))
     [story] = reply["verdicts"]
-    with known_bug("map-from-the-boaster"):
-        assert reply["may_be_behind"] or story["verdict"] == "convicted"
+    assert reply["may_be_behind"] or story["verdict"] == "convicted"

@@ -10,7 +10,7 @@ from typing import Any
 
 import pytest
 import small_mesh
-from labs import BIN, tally, wait_until
+from labs import BIN, ROOT, Lab, scenario_file, tally, wait_until
 from small_mesh import SmallMesh, mesh  # noqa: F401
 from test_proven_blame import answer, keep_only_the_public_key, on_status, verdict
 
@@ -151,6 +151,32 @@ def test_a_list_that_is_cut_says_so(mesh: SmallMesh, subject: str, key: str) -> 
     sockets = mesh.sockets(mesh.liar("a", on_status(lambda reply: reply.update({key: 44}))))
     assert incomplete("show", subject, *sockets)["left_out"] == {subject: 44}
     assert "lacks 44 more, of a" in tally("show", subject, *sockets, check=False).stderr
+
+
+def test_a_liar_cannot_hide_an_accusation_in_silence(mesh: SmallMesh) -> None:
+    mesh.plant("xy")
+    mesh.await_blame("accused:x:y", at="abcdexy")
+    liar = mesh.liar("x", lambda _, reply: reply.update(exclusions=[], events=[]))
+    said = tally("show", "exclusions", *mesh.sockets(liar), check=False)
+    assert (said.returncode, said.stdout) == (3, "None is known here.\n")
+    assert "accused:x:y" in tally("show", "exclusions", *mesh.sockets(liar, "a")).stdout
+
+
+def test_loss_is_not_known_without_packets(mesh: SmallMesh) -> None:
+    assert answer("explain", *mesh.sockets(*"ab"))["crowding"]["loss"] is None
+
+
+def test_customers_without_a_route_lose_all(tmp_path: Path) -> None:
+    traffic = {"pps_per_router": 0, "streams": [{"name": "acme", "from": "a", "to": "d", "pps": 200}]}
+    with Lab(scenario_file(tmp_path, traffic=traffic), tmp_path / "lab") as lab:
+        lab.do({"partition": ["d"]})
+        wait_until(lambda: (answer("explain", "--lab", lab.folder)["crowding"]["loss"] or 0) > 0.8)
+
+
+def test_every_one_of_thousands_of_congested_routers_is_borne_out() -> None:
+    sizes = "--routers 8700 --accused 0 --blameless 0 --congested 8000 --repeats 1".split()
+    said = subprocess.run([ROOT / "bench/explain.py", *sizes], stdout=subprocess.PIPE, text=True, check=True).stdout
+    assert "status 0, 8020 of 8020 verdicts borne out" in said
 
 
 @contextlib.contextmanager

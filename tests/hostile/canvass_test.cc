@@ -1,7 +1,6 @@
 // The query behind an operator's answer: who signs it, what they sign, and what a liar can make of it.
 #include "hostile/row.h"
 #include "hostile/sketch.h"
-#include "known_bug.h"
 
 namespace tallymesh::attack {
 namespace {
@@ -167,8 +166,7 @@ TEST_F(ACanvass, GetsMoreThanFSignersPastANeighborThatPassesOnNothing) {
   ASSERT_EQ(signers(ask("a")).size(), 5);
   run_->on_control_in = [](const pb::Control& message) { return !message.has_canvass(); };
   ask("a");
-  const size_t at_the_second_try = signers(ask("a")).size();
-  known_bug("silent-relay", [&] { EXPECT_GT(at_the_second_try, 2); });
+  EXPECT_THAT(signers(ask("a")), testing::UnorderedElementsAre("a", "d", "p", "q"));
 }
 
 TEST(JunkQueries, LeaveAStreamItsHalfOfAThinLink) {

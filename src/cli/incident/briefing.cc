@@ -64,6 +64,23 @@ std::map<std::string, Names> askers_for(const Items& items, const Items& links, 
   return askers;
 }
 
+// If all that were heard may lie, they may have left verdicts out. A signer's own count shows that.
+void find_hidden_verdicts(const Accounts& accounts, Support& support) {
+  if (accounts.heard.size() > support.f) return;
+  for (Support::Signer& signer : support.signers) {
+    std::set<std::string_view> shown;
+    for (const Account& account : accounts.heard) {
+      for (const pb::Exclusion& one : account.status->exclusions()) {
+        if (one.verdict() == "congested") continue;
+        // Blame that cannot be checked is put to no signer, nor is a verdict that earlier ones have borne out.
+        if (is_blame(one.verdict()) || signer.holds.contains(one.id()) || support.bears_out(one.id()))
+          shown.insert(one.id());
+      }
+    }
+    signer.holds_more |= signer.exclusions > shown.size();
+  }
+}
+
 Items items_on(const std::optional<pb::Status>& map) {
   Items items;
   if (!map) return items;
@@ -154,10 +171,12 @@ bool Briefing::find_support(Accounts& accounts) {
     const bool have_all_answered =
         signatures.collect(askers_for(open, items_on(map_), accounts, tries == 1 ? 1 : support.f + 1), accounts,
                            tries == 1 ? Signatures::Wait::kForMost : Signatures::Wait::kForAll);
-    accounts.support = support = signatures.weigh(accounts);
-    Duration patience = support.may_lack_a_conviction() ? kTimeToSpread
-                        : support.has_enough_signers()  ? 0s
-                                                        : kTimeToSettle;
+    support = signatures.weigh(accounts);
+    if (subject_ != Of::kLinks) find_hidden_verdicts(accounts, support);
+    accounts.support = support;
+    Duration patience = support.may_lack_a_verdict()   ? kTimeToSpread
+                        : support.has_enough_signers() ? 0s
+                                                       : kTimeToSettle;
     const Items later = newcomers(first, claims);
     for (const auto& [item, time] : claims) {
       if (!accounts.lacks_signers(item)) continue;

@@ -43,7 +43,8 @@ std::optional<wire::Certificate> certified(const pb::Signed& envelope, const std
   return certificate && (!key || certificate->is_signed_by(*key)) ? certificate : std::nullopt;
 }
 
-// The evidence of each conviction that a router shows as in force, by its convict. Not that which is forged.
+// The evidence of each conviction that a router shows as in force, by its convict. Not that which is forged,
+// or given under another name.
 std::map<RouterId, const Scrutiny::Case*> convictions_shown(const Accounts& accounts) {
   std::map<RouterId, const Scrutiny::Case*> found;
   for (const auto& [id, one] : accounts.scrutiny->cases) {
@@ -51,6 +52,7 @@ std::map<RouterId, const Scrutiny::Case*> convictions_shown(const Accounts& acco
     const auto holds_it = [&id = id](const Account& account) { return account.holds(id); };
     if (proof.record.verdict != verdict::Verdict::kConvicted || (accounts.scrutiny->key && !proof.is_verified))
       continue;
+    if (one.standing == Standing::kOfANamesake) continue;
     if (std::ranges::any_of(accounts.heard, holds_it)) found[proof.record.parties[0].id] = &one;
   }
   return found;
@@ -129,18 +131,19 @@ struct Signatures::Question {
 // The items of a run that too few hold are asked about one by one, at the next try.
 Names Signatures::in_runs(const Names& items) {
   Names fewer;
-  std::vector<std::string_view> run;
+  std::map<bool, std::vector<std::string_view>> open;  // by whether they are of `congested`
   for (const std::string& item : items) {
-    if (item.starts_with("congested:") || item.starts_with(wire::kDownItem)) {
+    if (item.starts_with(wire::kDownItem)) {
       fewer.push_back(item);
       continue;
     }
+    std::vector<std::string_view>& run = open[wire::is_congested_item(item)];
     run.push_back(item);
     if (run.size() < wire::kIdsInARun) continue;
     runs_[fewer.emplace_back(wire::run_item(run))].assign(run.begin(), run.end());
     run.clear();
   }
-  fewer.insert(fewer.end(), run.begin(), run.end());
+  for (const auto& [kind, run] : open) fewer.insert(fewer.end(), run.begin(), run.end());
   return fewer;
 }
 
@@ -270,13 +273,15 @@ Support Signatures::weigh(const Accounts& accounts) {
     if (const auto next = std::next(one); next != signers_.end() && next->first.first == certificate.id) continue;
     const double as_of = static_cast<double>(std::min<uint64_t>(latest.time_ms(), uint64_t{UINT32_MAX} * 1000)) / 1000;
     support.signers.push_back({certificate.name, number(certificate.id), as_of, holds});
+    support.signers.back().exclusions = latest.exclusions();
     support.signers.back().is_cut_off = is_cut_off(certificate.name, accounts);
     for (const auto& [router, generation] : convicts_in(latest)) {
       if (shown.contains(router)) {
         const std::vector<verdict::Record::Party>& blamed = shown.at(router)->proofs[0]->blamed;
-        // Each conviction of one router is the same item.
-        if (generation != blamed[0].generation)
-          support.signers.back().holds.erase(verdict::exclusion_id("convicted", blamed));
+        // Each conviction of one router is the same item, and the asker may have left that out of its query.
+        Items& held = support.signers.back().holds;
+        const std::string item = verdict::exclusion_id("convicted", blamed);
+        generation == blamed[0].generation ? void(held.insert(item)) : void(held.erase(item));
         if (generation <= blamed[0].generation) continue;
       }
       ++not_shown[router];

@@ -33,7 +33,7 @@ std::string signers_text(const Support& support) {
 
 }  // namespace
 
-bool Support::may_lack_a_conviction() const {
+bool Support::may_lack_a_verdict() const {
   const size_t dissenters = std::ranges::count_if(signers, &Signer::holds_more);
   return !missed.empty() || (dissenters > 0 && signers.size() - dissenters < needed);
 }
@@ -63,8 +63,8 @@ std::string Support::text() const {
     return fmt::format("This answer may be behind: it lacks the conviction of {}, which is held by {} or more of {}.",
                        in_words(missed), needed, signers_text(*this));
   }
-  if (may_lack_a_conviction()) {  // no convict is named, as that may be one liar's word
-    return fmt::format("This answer may be behind: of {}, fewer than {} sign that it lacks no conviction.",
+  if (may_lack_a_verdict()) {  // no convict is named, as that may be one liar's word
+    return fmt::format("This answer may be behind: of {}, fewer than {} sign that it lacks no verdict.",
                        signers_text(*this), needed);
   }
   if (is_cut_off()) {

@@ -17,7 +17,8 @@ struct Support {
     uint32_t id = 0;
     double as_of = 0;  // by its own clock, in Unix seconds
     Items holds;
-    bool holds_more = false;  // a conviction that no router asked shows
+    size_t exclusions = 0;    // as in pb::Holding
+    bool holds_more = false;  // a verdict that no router asked shows
     bool is_cut_off = false;  // so it vouches for what it holds, and not that the mesh holds no more
   };
 
@@ -31,10 +32,10 @@ struct Support {
 
   bool has_enough_signers() const { return signers.size() >= needed; }
   bool is_cut_off() const { return signers.size() - std::ranges::count_if(signers, &Signer::is_cut_off) < needed; }
-  // The router that is asked chooses which answers to pass on. So that no conviction is left out takes as many signers
+  // The router that is asked chooses which answers to pass on. So that no verdict is left out takes as many signers
   // as that one is held.
-  bool may_lack_a_conviction() const;
-  bool may_be_behind() const { return !has_enough_signers() || is_cut_off() || may_lack_a_conviction(); }
+  bool may_lack_a_verdict() const;
+  bool may_be_behind() const { return !has_enough_signers() || is_cut_off() || may_lack_a_verdict(); }
   Names holders_of(const std::string& item) const;
   bool bears_out(const std::string& item) const { return holders_of(item).size() >= needed; }
   // The middle one of the signers' times. There must be a signer.

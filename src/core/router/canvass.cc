@@ -18,6 +18,7 @@ constexpr double kQueryKilobytesPerSecond = 128;
 constexpr size_t kWayLength = 4;
 
 constexpr Duration kCanvassMemory = 5s;  // the time in which an empty budget fills, and ample for any answer
+constexpr Duration kAnswerIsLate = 500ms;
 
 std::optional<Route> route_in(const pb::Canvass& message) {
   if (message.route_size() < 2 || message.route_size() > int{wire::kMaxRoute}) return std::nullopt;
@@ -82,17 +83,32 @@ const wire::Canvassed* Canvass::result(uint64_t challenge) const {
   return found == rounds_.end() ? nullptr : &found->result;
 }
 
+// Of the last few seconds' queries. It proves nothing against a relay, and only chooses the next routes.
+std::map<RouterId, size_t> Canvass::unanswered_by_relay() const {
+  std::map<RouterId, size_t> counts;
+  for (const Round& round : rounds_) {
+    if (context_.clock.now() - round.sent < kAnswerIsLate) continue;
+    for (const Route& route : round.awaited) {
+      for (size_t hop = 1; hop < route.size(); ++hop) ++counts[route[hop]];
+    }
+  }
+  return counts;
+}
+
 // Beyond the neighbours, relays take turns, so that one of them can hide few of the answers. A convict relays only
-// where there is no other way. The search ends when it has enough, so its cost does not grow with the mesh.
+// where there is no other way, and next to last comes one by which queries have just gone unanswered. The search ends
+// when it has enough, so its cost does not grow with the mesh.
 std::vector<Route> Canvass::routes_to_nearest(const std::set<RouterId>& left_out) const {
   const verdict::ExcludedSet& excluded = context_.ledger.excluded();
-  using Way = std::tuple<size_t, size_t, size_t, Route>;  // convicts crossed, hops, and its turn at the last relay
+  std::map<RouterId, size_t> unanswered = unanswered_by_relay();
+  // Convicts crossed, queries unanswered by its relays, hops, and its turn at the last relay.
+  using Way = std::tuple<size_t, size_t, size_t, size_t, Route>;
   std::priority_queue<Way, std::vector<Way>, std::greater<>> ways;
-  ways.emplace(0, 0, 0, Route{context_.self.id()});
+  ways.emplace(0, 0, 0, 0, Route{context_.self.id()});
   std::set<RouterId> reached;
   std::vector<Route> routes;
   while (!ways.empty() && routes.size() <= 2 * context_.ledger.f()) {
-    const auto [convicts, hops, turn, route] = ways.top();
+    const auto [convicts, doubts, hops, turn, route] = ways.top();
     ways.pop();
     const RouterId last = route.back();
     if (!reached.insert(last).second) continue;
@@ -103,7 +119,7 @@ std::vector<Route> Canvass::routes_to_nearest(const std::set<RouterId>& left_out
       if (reached.contains(next) || route.size() == wire::kMaxRoute) continue;
       Route longer = route;
       longer.push_back(next);
-      ways.emplace(convicts + is_convict, hops + 1, turns++, std::move(longer));
+      ways.emplace(convicts + is_convict, doubts + unanswered[last], hops + 1, turns++, std::move(longer));
     }
   }
   return routes;

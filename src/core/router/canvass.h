@@ -43,6 +43,7 @@ class Canvass {
   };
 
   static Budget budget_of_askers();
+  std::map<RouterId, size_t> unanswered_by_relay() const;
   std::vector<Route> routes_to_nearest(const std::set<RouterId>& left_out) const;
   void begin(Round& round);
   void take(Round& round, RouterId signer, const pb::Signed& envelope);

@@ -15,8 +15,10 @@ audit::Places traced_places(const audit::Inquest& inquest, const tally::LossCoun
 }  // namespace
 
 void Router::on_packet_refused(Bytes packet, pb::Loss::Cause cause) {
-  if (const auto header = wire::IpHeader::parse(packet))
-    parts_->auditor.ingress.losses().add(parts_->customers.count(header->source), cause);
+  const auto header = wire::IpHeader::parse(packet);
+  if (!header) return;
+  ++parts_->counters.packets_refused;
+  parts_->auditor.ingress.losses().add(parts_->customers.count(header->source), cause);
 }
 
 std::optional<std::string> Router::customer_of(const wire::Address& source) const {

@@ -13,6 +13,7 @@ constexpr int kMostConvictsNamed = 50;  // that fit into a body beside the bits:
 std::optional<pb::Signed> Holdings::answer(Bytes query) {
   const auto asked = wire::read_query(query);
   if (!asked) return std::nullopt;
+  congested_.clear();
   pb::Holding says;
   says.set_router(number(context_.self.id()));
   says.set_serial(context_.self.certificate.serial);
@@ -23,6 +24,7 @@ std::optional<pb::Signed> Holdings::answer(Bytes query) {
     if (holds(asked->items(item))) bits[item / 8] = static_cast<char>(bits[item / 8] | 1 << item % 8);
   }
   const auto& verdicts = context_.ledger.excluded().all();
+  says.set_exclusions(verdicts.size());
   for (auto one = verdicts.lower_bound("convicted:"); one != verdicts.end(); ++one) {
     if (one->second.verdict != verdict::Verdict::kConvicted || says.convicted_size() == kMostConvictsNamed) break;
     says.add_convicted(number(one->second.routers[0].id));
@@ -42,9 +44,21 @@ bool Holdings::holds_run(std::string_view item, std::string_view first_id) const
   return wire::run_item(ids) == item;
 }
 
+bool Holdings::holds_congested_run(std::string_view item, std::string_view first_id) {
+  if (congested_.empty()) {
+    for (const auto& [router, admission] : admissions_.in_force()) congested_.push_back(admission->id());
+    std::ranges::sort(congested_);
+  }
+  const auto first = std::lower_bound(congested_.begin(), congested_.end(), first_id);
+  std::array<std::string_view, wire::kIdsInARun> ids;
+  if (congested_.end() - first < std::ssize(ids)) return false;
+  std::copy_n(first, ids.size(), ids.begin());
+  return wire::run_item(ids) == item;
+}
+
 bool Holdings::holds(std::string_view item) {
   if (const std::string_view first_id = wire::first_id_of_run(item); !first_id.empty())
-    return holds_run(item, first_id);
+    return wire::is_congested_item(first_id) ? holds_congested_run(item, first_id) : holds_run(item, first_id);
   std::vector<std::string> words = absl::StrSplit(std::string(item), absl::MaxSplits(':', limits::kLongestSegment));
   // Routers differ in whether they know that a name was given out again: see router/namesakes.h.
   for (std::string& word : words) word.resize(std::min(word.size(), word.find('#')));

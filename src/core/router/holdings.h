@@ -17,6 +17,7 @@ class Holdings {
  private:
   bool holds(std::string_view item);
   bool holds_run(std::string_view item, std::string_view first_id) const;
+  bool holds_congested_run(std::string_view item, std::string_view first_id);
   bool is_down(const std::string& a, const std::string& b);
   std::vector<RouterId> routers_called(const std::string& name);
   void index_names();
@@ -24,6 +25,7 @@ class Holdings {
   const tally::Context& context_;
   const audit::Admissions& admissions_;
   std::multimap<std::string, RouterId> by_name_;
+  std::vector<std::string> congested_;  // their ids, sorted at most once for a query
   uint64_t certificates_indexed_ = 0;
 };
 

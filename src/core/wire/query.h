@@ -16,7 +16,9 @@ inline constexpr std::string_view kDownItem = "down";
 std::string down_item(std::string_view a, std::string_view b);
 
 // One item can stand for so many exclusions whose ids follow each other in sorted order, so that thousands fit a query.
+// `congested` verdicts have runs of their own.
 inline constexpr size_t kIdsInARun = 32;
+inline bool is_congested_item(std::string_view item) { return item.starts_with("congested:"); }
 std::string run_item(std::span<const std::string_view> ids);
 // Empty unless it is such an item.
 std::string_view first_id_of_run(std::string_view item);
