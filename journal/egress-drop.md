@@ -26,7 +26,7 @@ Four real routers on three shared cores, links certified for 10 Gbit/s, 30 s, wi
 
 One TCP flow over four routers, `scripts/bench tcp` on eight cores, in turn with d0ea2076: 3,824, 3,715 and 3,675 Mbit/s, against 3,682, 3,745 and 3,749.
 
-**What is left.** The ingress is not told, so its tallies count these packets as arrived; only the egress's `egress_drop` shows them. A router that cannot even read and audit what arrives is still [short of CPU](bugs/collapse-at-640.md).
+**What is left.** The ingress's tallies count these packets as arrived. It has since been [told how many they were](bugs/egress-drop-unreported.md). A router that cannot even read and audit what arrives is still [short of CPU](bugs/collapse-at-640.md).
 
 ## A second reader
 

@@ -53,7 +53,8 @@ struct IngressAnswer {
 struct CustomerReport {
   double since = 0;
   double until = 0;
-  std::vector<IngressAnswer> ingresses;  // those that have something to say, egresses too
+  std::vector<IngressAnswer> ingresses;         // those that have something to say, egresses too
+  std::map<std::string, uint64_t> at_egresses;  // what those that were not heard have told the ingresses
   Figures total;
   size_t heard = 0;
 };
@@ -89,6 +90,13 @@ void add_answers(CustomerReport& report, const Heard& heard) {
   for (const auto& [router, reply] : heard.follow_ups) {
     IngressAnswer answer = answer_in(router, reply);
     report.total.add(answer.counts);
+    for (const auto& told : answer.counts.at_egresses()) {
+      if (std::ranges::count(heard.follow_ups, told.egress(), &incident::Answers::Answer::router) > 0 ||
+          std::ranges::count(heard.accounts.set_aside, told.egress()) > 0)
+        continue;
+      report.at_egresses[fmt::format("{} (as {} has heard)", told.egress(), router)] += told.packets();
+      report.total.undelivered += told.packets();
+    }
     if (answer.has_news(report.since)) report.ingresses.push_back(std::move(answer));
   }
   std::ranges::stable_sort(report.ingresses, std::greater(), [](const IngressAnswer& one) { return one.figures.sent; });
@@ -178,8 +186,11 @@ double percent_of(uint64_t lost, uint64_t sent) {
 }
 
 // "7 at a and 2 at b"
-std::string by_router(const CustomerReport& report, uint64_t Figures::*packets) {
+std::string by_router(const CustomerReport& report, uint64_t Figures::*packets,
+                      const std::map<std::string, uint64_t>& more = {}) {
   std::vector<std::pair<uint64_t, std::string>> all;
+  all.reserve(more.size() + report.ingresses.size());
+  for (const auto& [router, count] : more) all.emplace_back(count, router);
   for (const IngressAnswer& one : report.ingresses) {
     if (one.figures.*packets > 0) all.emplace_back(one.figures.*packets, one.router);
   }
@@ -196,7 +207,7 @@ void print_anybodys(const CustomerReport& report) {
                                   "KB of TCP as one packet, so more may be lost.");
   }
   if (report.total.undelivered > 0) {
-    print_paragraph("Undelivered", by_router(report, &Figures::undelivered) +
+    print_paragraph("Undelivered", by_router(report, &Figures::undelivered, report.at_egresses) +
                                        ", as an egress. `tally show drops` says why. Name the customer in that "
                                        "router's settings too, and it can tell whose most were.");
   }

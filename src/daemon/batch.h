@@ -46,7 +46,8 @@ struct Batch {
 
   Prework prework;
   std::vector<Outgoing> outgoing;
-  std::vector<std::pair<Bytes, bool>> delivered;  // and whether it has another router's source
+  // Each with its ingress, and whether it has another router's source.
+  std::vector<std::tuple<Bytes, RouterId, bool>> delivered;
   Pile pile;
 
   // For the turnstiles that it has business at.

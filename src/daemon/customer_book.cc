@@ -87,7 +87,8 @@ void CustomerBook::collect() {
   pb::CustomerCounts counts = source_.take();
   totals_.add(counts);
   counts.clear_round_trips();
-  if (!counts.sent().empty() || !counts.losses().empty() || counts.unread() > 0 || counts.undelivered() > 0)
+  if (!counts.sent().empty() || !counts.losses().empty() || counts.unread() > 0 || counts.undelivered() > 0 ||
+      !counts.at_egresses().empty())
     unsaved_.push_back(std::move(counts));
   if (unsaved_.size() >= kMostUnsaved) unsaved_ = {sum_to_keep(std::exchange(unsaved_, {}))};
 }

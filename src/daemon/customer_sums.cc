@@ -18,6 +18,7 @@ void CustomerSums::add(const pb::CustomerCounts& counts, std::string_view custom
   span_ = {std::min(from, counts.from()), std::max(until, counts.until())};
   unread_ += counts.unread();
   undelivered_ += counts.undelivered();
+  for (const auto& one : counts.at_egresses()) at_egresses_[one.egress()] += one.packets();
   for (const pb::CustomerCounts::Sent& sent : counts.sent()) {
     if (customer.empty() || sent.customer() == customer) sent_[sent.customer()] += sent.packets();
   }
@@ -48,6 +49,11 @@ pb::CustomerCounts CustomerSums::result() const {
   counts.set_until(span_->second);
   counts.set_unread(unread_);
   counts.set_undelivered(undelivered_);
+  for (const auto& [egress, packets] : at_egresses_.in_order()) {
+    pb::CustomerCounts::Undelivered& one = *counts.add_at_egresses();
+    one.set_egress(egress);
+    one.set_packets(packets);
+  }
   for (const auto& [customer, packets] : sent_.in_order()) {
     pb::CustomerCounts::Sent& sent = *counts.add_sent();
     sent.set_customer(customer);

@@ -10,10 +10,17 @@ uint64_t take_rise(uint64_t& taken, uint64_t total) { return total > taken ? tot
 
 }  // namespace
 
-void EdgeDrops::on_undelivered(Bytes packet) {
+void EdgeDrops::on_undelivered(Bytes packet, RouterId ingress) {
+  ++by_ingress_[ingress];
   const auto header = wire::IpHeader::parse(packet);
   const bool has_room = header && (by_source_.size() < kMostSources || by_source_.contains(header->source));
   ++(has_room ? by_source_[header->source] : of_other_sources_);
+}
+
+void EdgeDrops::tell_ingresses(const std::function<void(RouterId ingress, uint32_t packets)>& tell) {
+  if (by_ingress_.empty()) return;
+  for (const auto& [ingress, packets] : by_ingress_.in_order()) tell(ingress, packets);
+  by_ingress_.clear();
 }
 
 void EdgeDrops::move_into(pb::CustomerCounts& counts, Totals totals, const CustomerOf& customer_of) {

@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "base/hash_map.h"
+#include "base/types.h"
 #include "wire/ip.h"
 #include "wire/status.pb.h"
 
@@ -22,12 +23,15 @@ class EdgeDrops {
 
   static constexpr size_t kMostSources = 4096;  // between two takings: a flood can forge any number
 
-  void on_undelivered(Bytes packet);
+  void on_undelivered(Bytes packet, RouterId ingress);
+  // Of the drops since the last call.
+  void tell_ingresses(const std::function<void(RouterId ingress, uint32_t packets)>& tell);
   // All that is new since the last call.
   void move_into(pb::CustomerCounts& counts, Totals totals, const CustomerOf& customer_of);
 
  private:
   HashMap<wire::Address, uint64_t> by_source_;
+  HashMap<RouterId, uint32_t> by_ingress_;
   uint64_t of_other_sources_ = 0;
   Totals taken_;
 };

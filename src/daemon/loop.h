@@ -68,7 +68,7 @@ class Daemon::Loop final : private Host {
   void read_tun();
   size_t offer_segments(std::span<uint8_t> read, uint64_t number);
   void offer(Bytes packet, uint64_t read);
-  void give_to_host(Bytes packet, bool has_anothers_source);
+  void give_to_host(Bytes packet, RouterId ingress, bool has_anothers_source);
   void on_written(Instant began, Instant ended);
   void forward();
   void relay();
@@ -100,9 +100,9 @@ class Daemon::Loop final : private Host {
   uint64_t socket_drops() const override { return socket_.receive_overflows() + backpressure_.discarded_datagrams(); }
   std::optional<MeshTime> synchronised_time() const override;
   void deliver(Bytes packet) override {
-    deliver_guarded(packet, [] { return true; });
+    deliver_guarded(packet, kAnyRouter, [] { return true; });
   }
-  void deliver_guarded(Bytes packet, absl::FunctionRef<bool()> has_anothers_source) override;
+  void deliver_guarded(Bytes packet, RouterId ingress, absl::FunctionRef<bool()> has_anothers_source) override;
   // Neither list will do alone. Only the routes show `ip route add local`, but they come some time after the start, and
   // lag by a whole table's dump whenever notifications were lost.
   bool is_own(const wire::Address& address) const override {

@@ -144,7 +144,8 @@ void Daemon::Loop::send(const Batch& batch) {
 void Daemon::Loop::write(const Batch& batch) {
   const Instant now = read_clock();
   egress_drop_.on_read(now, now - batch.came);
-  for (const auto& [packet, has_anothers_source] : batch.delivered) give_to_host(packet, has_anothers_source);
+  for (const auto& [packet, ingress, has_anothers_source] : batch.delivered)
+    give_to_host(packet, ingress, has_anothers_source);
   tun_->flush();
 }
 

@@ -27,6 +27,7 @@ Instant Daemon::Loop::turn() {
   early_drop_.on_tun_read(now_, is_tun_empty_);
   if (tun_ && is_tun_empty_) tables_->on_tun_emptied();
   if (store_->is_overdue(now_)) on_store_failed("the disk does not answer");
+  edge_drops_.tell_ingresses([&](RouterId ingress, uint32_t packets) { router_->on_undelivered(ingress, packets); });
   wrapper_.before_poll(daemon_);
   router_->poll(now_);
   report_sealed();
@@ -248,22 +249,22 @@ void Daemon::Loop::send_unsealed(const link::UnsealedTrain& train) {
   socket_.send_train(*to, room, train.piece_size());
 }
 
-void Daemon::Loop::deliver_guarded(Bytes packet, absl::FunctionRef<bool()> has_anothers_source) {
+void Daemon::Loop::deliver_guarded(Bytes packet, RouterId ingress, absl::FunctionRef<bool()> has_anothers_source) {
   if (!wrapper_.on_deliver(packet) || !tun_) return;
-  if (!in_router_) return give_to_host(packet, has_anothers_source());
+  if (!in_router_) return give_to_host(packet, ingress, has_anothers_source());
   in_router_->delivered.emplace_back(in_router_->prework.holds(packet) ? packet : in_router_->pile.copy(packet),
-                                     has_anothers_source());
+                                     ingress, has_anothers_source());
 }
 
 // Any router can send anything here. The kernel would take a link-local source for a neighbour, and obey its router
 // advertisements. And what it forwards to a neighbour's own address fills that link's wire, past its queue, even on a
 // device that the firewall must leave open for customers.
-void Daemon::Loop::give_to_host(Bytes packet, bool has_anothers_source) {
+void Daemon::Loop::give_to_host(Bytes packet, RouterId ingress, bool has_anothers_source) {
   const auto header = wire::IpHeader::parse(packet);
   const bool is_unfit =
       !header || is_link_local(header->source) || neighbors_.has(header->destination) || Firewall::is_warning(packet);
   unfit_for_host_ += is_unfit;
-  is_unfit || egress_drop_.drops(header->flow) ? edge_drops_.on_undelivered(packet)
+  is_unfit || egress_drop_.drops(header->flow) ? edge_drops_.on_undelivered(packet, ingress)
                                                : tun_->write(packet, has_anothers_source);
 }
 

@@ -3,10 +3,6 @@ import json
 
 from known_bug import known_bug
 from labs import ROOT, scenario_file, tally
-from namespaces import eventually, needs_root
-from plain_mesh import Mesh, Stream
-from test_complaint import figures, send_as_acme
-from test_flooded_egress import slow_the_host
 
 
 def test_an_accomplice_that_only_lies_is_not_said_to_have_hurt_the_victim(tmp_path):
@@ -23,20 +19,3 @@ def test_an_accomplice_that_only_lies_is_not_said_to_have_hurt_the_victim(tmp_pa
     [conviction] = [story for story in stories if story["id"] == "convicted:kansas-city"]
     with known_bug("customer-counts-off"):
         assert conviction["harm"] == []
-
-
-@needs_root
-def test_an_ingress_that_is_asked_alone_counts_what_its_egress_dropped(tmp_path):
-    with Mesh(tmp_path, {"a-z": 1}, dead_time_ms=2000, customers={"acme": ["10.1.7.0/24"]}) as mesh:
-        a, z = mesh
-        a.host.run("ip address add 10.1.7.2 dev lo")
-        slow_the_host(z, tmp_path)
-        mesh.start()
-        eventually(lambda: send_as_acme(a, z, 3000) or z.status()["process"]["kernel_drops"]["egress_drop"] > 1000,
-                   "the egress to drop packets")
-        with Stream(a, z):  # behind all of those
-            answer = figures(a, "acme")
-        assert answer["sent"] > 1000
-        told = answer["undelivered"] + sum(loss["lost"] for loss in answer["losses"] if loss["cause"] == "egress")
-        with known_bug("egress-drop-unreported"):
-            assert told > 1000

@@ -3,6 +3,7 @@ import json
 import socket
 import subprocess
 from collections.abc import Callable
+from pathlib import Path
 
 import pytest
 from labs import tally
@@ -158,3 +159,20 @@ def test_what_an_egress_drops_for_its_host_is_in_the_answer_and_by_name_if_it_kn
             assert named == 0 and f"Undelivered {dropped()} at z" in said
         assert "What any other router drops as an egress" in " ".join(explain(a, "acme").split())
         assert "%" not in explain(z, "acme")  # an egress cannot know how many were sent
+
+
+def test_an_ingress_that_is_asked_alone_counts_what_its_egress_dropped(tmp_path: Path) -> None:
+    with Mesh(tmp_path, {"a-z": 1}, dead_time_ms=2000, customers={"acme": ["10.1.7.0/24"]}) as mesh:
+        a, z = mesh
+        a.host.run("ip address add 10.1.7.2 dev lo")
+        slow_the_host(z, tmp_path)
+        mesh.start()
+        eventually(lambda: send_as_acme(a, z, 3000) or z.status()["process"]["kernel_drops"]["egress_drop"] > 1000,
+                   "the egress to drop packets")
+        with Stream(a, z):  # behind all of those
+            eventually(lambda: figures(a, "acme")["undelivered"] > 1000, "the egress's reports")
+        alone = figures(a, "acme")
+        assert alone["sent"] > 1000 and alone["undelivered"] <= z.status()["process"]["kernel_drops"]["egress_drop"]
+        assert "at z (as a has heard)" in explain(a, "acme")
+        both = figures(a, "acme", f"--socket={z.folder / 'control.sock'}")
+        assert both["undelivered"] == 0 and both["lost"] > 1000

@@ -21,6 +21,10 @@ void Router::on_packet_refused(Bytes packet, pb::Loss::Cause cause) {
   parts_->auditor.ingress.losses().add(parts_->customers.count(header->source), cause);
 }
 
+void Router::on_undelivered(RouterId ingress, uint32_t packets) {
+  parts_->auditor.egress.on_undelivered(ingress, packets);
+}
+
 std::optional<std::string> Router::customer_of(const wire::Address& source) const {
   const auto owner = parts_->customers.owner_of(source);
   return owner ? std::optional(parts_->customers.name_of(*owner)) : std::nullopt;
@@ -57,6 +61,11 @@ pb::CustomerCounts Router::take_customer_counts() {
     out.set_egress(topology.name_of(egress));
     out.set_sum_s(seconds(round_trips.sum));
     out.set_count(round_trips.count);
+  }
+  for (const auto& [egress, packets] : taken.undelivered.in_order()) {
+    pb::CustomerCounts::Undelivered& out = *counts.add_at_egresses();
+    out.set_egress(topology.name_of(egress));
+    out.set_packets(packets);
   }
   return counts;
 }

@@ -47,6 +47,7 @@ struct LossCounts {
 
   HashMap<Key, Packets> losses;
   HashMap<RouterId, RoundTrips> round_trips;
+  HashMap<RouterId, uint64_t> undelivered;  // by the egress that says so
 
  private:
   void add_shed(size_t customer) {
