@@ -171,9 +171,10 @@ void print_sources(const CustomerReport& report) {
   }
   print_paragraph("Source", fmt::format("The word of: {1}. Routers heard: {0}.", report.heard,
                                         sources.empty() ? "none" : incident::in_words(sources)));
-  print_paragraph("Not known",
-                  "What enters at any other router, or at one that is not running. What any other router drops as an "
-                  "egress. What a host's own firewall or devices drop.");
+  print_paragraph(
+      "Not known",
+      "What enters at any other router, or at one that is not running. Whose packets any other router drops "
+      "as an egress. What a host's own firewall or devices drop.");
   if (!late.empty()) print_paragraph("No counts", "At " + incident::in_words(late) + ".");
   if (with_gaps.empty()) return;
   print_paragraph("Careful",

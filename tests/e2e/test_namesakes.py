@@ -49,7 +49,7 @@ def test_a_new_router_is_not_shown_with_the_verdict_of_a_namesake_that_a_backup_
     evidence = bytes.fromhex(ask(renamed.socket("a"), "evidence", id="convicted:z#7")["evidence"])
     liar = renamed.liar("a", claiming("convicted:z", evidence))
     assert "convicted" not in told("explain", "z", *renamed.sockets(*"acd")).replace("z#7 is convicted", "")
-    assert blame_shown(renamed.sockets(liar)) == set()
+    assert blame_shown(renamed.sockets(liar), status=3) == set()  # it lacks the true conviction
     keep_only_the_public_key(renamed, monkeypatch)
     assert blame_shown(renamed.sockets(liar, "c")) == {"convicted:z#7"}
 

@@ -85,6 +85,7 @@ field("since", "uint32", "Since (ms)")
 field("class", "uint32", "Class", base.DEC, {[0] = "ordinary", "protected", "expedited"}, 0xc0000000)
 field("congested", "bool", "Congestion mark", 16, nil, 0x8000)
 field("marked", "uint32", "Marked")
+field("undelivered", "uint32", "Dropped by the egress")
 field("boot", "uint64", "The egress's boot", base.HEX)
 field("stray", "uint32", "Stray")
 field("missing", "string", "Missing")
@@ -239,7 +240,10 @@ local function show_report(frame, tree, is_short)
   end
   if has(present, HAS_STRAY) then frame:show_varint(tree, "stray") end
   if has(present, HAS_DELAY) then frame:show_varint(tree, "delay") end
-  if has(present, HAS_MARKED) then frame:show_varint(tree, "marked") end
+  if has(present, HAS_MARKED) and frame:show_varint(tree, "marked") == 0 then
+    frame:show_varint(tree, "undelivered")
+    frame:show_varint(tree, "marked")
+  end
   if has(present, HAS_BOOT) then frame:show(tree, "boot", 8) end
   if sets.missing then frame:show(tree, "since", 4) end
   frame:show(tree, "tag", 8)
