@@ -99,6 +99,15 @@ def test_a_site_that_is_cut_off_does_not_speak_for_the_mesh(with_a_site: SmallMe
     assert (compared.returncode, json.loads(compared.stdout)["not_heard"]) == (1, list("pqr"))
 
 
+def test_a_site_that_has_restarted_behind_a_cut_knows_that_it_is_not_the_mesh(with_a_site: SmallMesh) -> None:
+    for name in "ypqr":
+        with_a_site.kill(name)
+    for name in "pqr":
+        with_a_site.start(name)
+    wait_until(lambda: with_a_site.status("q")["reachable_routers"] == 3)
+    assert answer("show", "status", *with_a_site.sockets("q"))["cut_off"] == ["q"]
+
+
 def test_the_link_from_a_dead_router_to_one_that_is_heard_is_not_up(with_a_site: SmallMesh) -> None:
     with_a_site.kill("p")
     for part in ("qr", "abcdxy"):
@@ -135,6 +144,15 @@ def test_a_convicts_word_is_left_out_of_every_answer(mesh: SmallMesh) -> None:
     for subject, table in (("neighbors", "neighbors"), ("routes", "routes"), ("drops", "balance")):
         assert {row["router"] for row in answer("show", subject, *sockets)[table]} == {"a", "b"}
     assert {"router": "x", "state": "convicted"} in answer("show", "status", *sockets)["status"]
+
+
+def test_a_pardoned_router_with_its_old_key_is_not_called_convicted(tmp_path: Path) -> None:
+    with Lab(scenario_file(tmp_path), tmp_path / "lab") as lab:
+        lab.do({"attack": {"routers": ["b"], "action": "drop", "rate": 0.2, "customer": "acme", "cover": "none"}})
+        wait_until(lambda: all("convicted:b" in json.dumps(lab.status(name)["exclusions"]) for name in "abcdef"))
+        tally("pardon", "b", "--keys", lab.folder, "--socket", lab.folder / "routers/e/control.sock")
+        reply = answer("show", "status", "--lab", lab.folder)
+        assert reply["convicted"] == [] and {"router": "b", "state": "revoked"} in reply["status"]
 
 
 def test_a_router_does_not_speak_of_anothers_routes(mesh: SmallMesh) -> None:

@@ -20,7 +20,6 @@ Coverage::Coverage(const Mesh& mesh, const Accounts& accounts, Of subject, const
     : subject_(subject),
       heard_(accounts.heard.size()),
       silent_(accounts.silent),
-      set_aside_(accounts.set_aside),
       nameless_(mesh.clashes()),
       support_(accounts.support) {
   std::ranges::copy(mesh.impostors(), std::back_inserter(nameless_));
@@ -28,7 +27,13 @@ Coverage::Coverage(const Mesh& mesh, const Accounts& accounts, Of subject, const
     silent_.push_back({name, name + " has no `noc` setting, so a NOC cannot ask it"});
   std::set<std::string> missing(everyone.begin(), everyone.end());
   for (const Silence& silence : silent_) missing.insert(silence.router);
-  for (const std::string& name : set_aside_) missing.erase(name);
+  for (const std::string& name : accounts.set_aside) {
+    missing.erase(name);
+    if (!accounts.scrutiny) continue;  // a run sets its attackers aside, caught or not
+    const std::string id = "convicted:" + name;
+    const bool stands = accounts.scrutiny->standing(id) == Standing::kProven || accounts.scrutiny->awaits_pardon(id);
+    (stands ? convicted_ : revoked_).push_back(name);
+  }
   for (const Account& account : accounts.heard) {
     if (account.status) missing.erase(account.name);
     if (account.is_cut_off()) cut_off_.push_back(account.name);
@@ -58,7 +63,7 @@ std::string Coverage::shortfall() const {
   if (subject_ == Of::kMesh) return "";
   if (!silent_.empty()) return "the answer is not complete: not every router answered";
   if (!only_convicts_.empty()) return "the answer may be false: it is only the word of a convict";
-  if (is_empty_ && (!set_aside_.empty() || (subject_ == Of::kEveryRouter && not_asked_ > 0)))
+  if (is_empty_ && (!convicted_.empty() || !revoked_.empty() || (subject_ == Of::kEveryRouter && not_asked_ > 0)))
     return "the answer is not complete: nothing was found, but not every router was heard";
   return has_gaps_ ? "the answer is not complete: nothing was found, but not all of that time is on record" : "";
 }
@@ -67,8 +72,10 @@ Names Coverage::caveats() const {
   Names all = nameless_;
   if (!silent_.empty()) all.push_back(silence_text(silent_));
   if (!cut_off_.empty()) all.push_back("cut off from most of the mesh: " + in_words(cut_off_));
-  if (!set_aside_.empty() && subject_ != Of::kMesh)
-    all.push_back(fmt::format("the word of convicts is left out: {}", in_words(set_aside_)));
+  if (!convicted_.empty() && subject_ != Of::kMesh)
+    all.push_back(fmt::format("the word of convicts is left out: {}", in_words(convicted_)));
+  if (!revoked_.empty())
+    all.push_back("left out, as a pardon has revoked the key that it runs with: " + in_words(revoked_));
   if (!only_convicts_.empty()) all.push_back("only convicts were heard: " + in_words(only_convicts_));
   for (const auto& [list, cut] : cuts_) {
     all.push_back(fmt::format("the list `{}` is cut: it lacks {} more{}", list, cut.left_out,
@@ -79,9 +86,9 @@ Names Coverage::caveats() const {
 }
 
 Json Coverage::json() const {
-  Json all = {{"complete", is_complete()}, {"caveats", caveats()},      {"silent", silent_},
-              {"not_heard", not_heard_},   {"not_asked", not_asked_},   {"cut_off", cut_off_},
-              {"convicted", set_aside_},   {"left_out", Json::object()}};
+  Json all = {{"complete", is_complete()}, {"caveats", caveats()},    {"silent", silent_},
+              {"not_heard", not_heard_},   {"not_asked", not_asked_}, {"cut_off", cut_off_},
+              {"convicted", convicted_},   {"revoked", revoked_},     {"left_out", Json::object()}};
   for (const auto& [list, cut] : cuts_) all["left_out"][list] = cut.left_out;
   if (!is_complete()) all["shortfall"] = shortfall();
   if (support_) all.update(support_->json());

@@ -25,6 +25,9 @@ class Coverage {
   const std::vector<Silence>& silent() const { return silent_; }
   // Neither heard nor convicted, whether they were asked or not.
   const Names& not_heard() const { return not_heard_; }
+  // Those whose word is left out: convicts, and those that are pardoned and still run with the old key.
+  const Names& convicted() const { return convicted_; }
+  const Names& revoked() const { return revoked_; }
   // Whether all that were named have answered, each under a name of its own.
   bool has_everyone() const { return silent_.empty() && nameless_.empty(); }
   // If not, the answer may not say "none", or show green, or exit with 0.
@@ -49,7 +52,8 @@ class Coverage {
   std::vector<Silence> silent_;
   Names not_heard_;
   Names cut_off_;
-  Names set_aside_;
+  Names convicted_;
+  Names revoked_;
   Names only_convicts_;  // those heard, if all are convicted
   Names nameless_;       // in words, the sockets that go by their paths
   std::optional<Support> support_;
