@@ -1,6 +1,7 @@
 #include "daemon/netlink.h"
 
 #include <libmnl/libmnl.h>
+#include <linux/nexthop.h>
 #include <linux/rtnetlink.h>
 
 #include "base/codec.h"
@@ -44,6 +45,20 @@ int change_address(uint16_t type, uint16_t flags, unsigned device, const wire::A
   return answer.empty() ? -1 : visit_messages(answer, [](const nlmsghdr&) {});
 }
 
+Ways ask_for_object(uint32_t object) {
+  Buffer bytes(64 << 10);
+  nlmsghdr* request = begin_request(bytes, RTM_GETNEXTHOP, 0);
+  mnl_nlmsg_put_extra_header(request, sizeof(nhmsg));
+  mnl_attr_put_u32(request, NHA_ID, object);
+  return exchange_with_kernel(bytes).empty() ? Ways() : ways_in(*request);
+}
+
+// This ends, as the kernel lets no group hold another.
+std::set<unsigned> devices_of(Ways ways) {
+  for (const uint32_t object : ways.objects) ways.devices.merge(devices_of(ask_for_object(object)));
+  return ways.devices;
+}
+
 std::set<unsigned> ask_for_route(const wire::Address& destination, const wire::Address& source, unsigned flags) {
   const bool is_ipv4 = wire::is_ipv4(destination);
   Buffer bytes(8 << 10);
@@ -55,7 +70,7 @@ std::set<unsigned> ask_for_route(const wire::Address& destination, const wire::A
     const Bytes value = Bytes(*address).last(is_ipv4 ? 4 : 16);
     mnl_attr_put(request, type, value.size(), value.data());
   }
-  return exchange_with_kernel(bytes).empty() ? std::set<unsigned>() : devices_in_route(*request);
+  return exchange_with_kernel(bytes).empty() ? std::set<unsigned>() : devices_of(ways_in(*request));
 }
 
 }  // namespace

@@ -225,11 +225,18 @@ bool is_rule_for_other_table(const nlmsghdr& message) {
   return is_unicast && rule.action == FR_ACT_TO_TBL && rule.table < RT_TABLE_DEFAULT;  // 252 for all over 255
 }
 
-std::set<unsigned> devices_in_route(const nlmsghdr& message) {
-  std::set<unsigned> devices;
-  if (message.nlmsg_type == RTM_NEWROUTE)
-    for_each_hop(Attributes(message, sizeof(rtmsg)), [&](unsigned by, const auto&...) { devices.insert(by); });
-  return devices;
+Ways ways_in(const nlmsghdr& message) {
+  Ways ways;
+  if (message.nlmsg_type == RTM_NEWROUTE) {
+    const Attributes route(message, sizeof(rtmsg));
+    for_each_hop(route, [&](unsigned by, const auto&...) { ways.devices.insert(by); });
+    if (const uint32_t object = route.number(RTA_NH_ID)) ways.objects.push_back(object);
+  } else if (message.nlmsg_type == RTM_NEWNEXTHOP) {
+    ways.devices.insert(Attributes(message, sizeof(nhmsg)).number(NHA_OIF));
+    for (const auto& [object, weight] : read_object(message, 0).members) ways.objects.push_back(object);
+  }
+  ways.devices.erase(0);  // none was named
+  return ways;
 }
 
 bool is_about_device(const nlmsghdr& message, unsigned device) {

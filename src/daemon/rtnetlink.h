@@ -32,8 +32,13 @@ std::optional<wire::Address> place_in_ipv6_dump(const nlmsghdr& message);
 // Of a policy rule: whether it leads to a table that a host has none for by default.
 bool is_rule_for_other_table(const nlmsghdr& message);
 
-// Of the answer to a question for one route: its devices' indexes, or none if the answer is an error.
-std::set<unsigned> devices_in_route(const nlmsghdr& message);
+// What a route or a nexthop object leads to.
+struct Ways {
+  std::set<unsigned> devices;
+  std::vector<uint32_t> objects;  // with nexthop_compat_mode off, a route names only its object
+};
+// Of the answer to a question for one of them. Empty if the answer is an error.
+Ways ways_in(const nlmsghdr& message);
 
 // Whether that device has changed, or has lost an address.
 bool is_about_device(const nlmsghdr& message, unsigned device);

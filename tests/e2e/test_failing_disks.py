@@ -67,6 +67,7 @@ def test_a_disk_that_hangs_gives_an_alarm_and_a_failed_router_until_it_answers(m
         convict_x(mesh)
         eventually(lambda: c.status()["state"] == "failed", "c to fail")
         assert any("does not answer" in event.get("detail", "") for event in c.ask("events")["events"])
+        eventually(lambda: "does not answer" in (c.folder / "log").read_text(), "the alarm in a log on another disk")
         eventually(lambda: d.status()["reachable_routers"] == 1, "c to take its links down")
         assert c.excluded() == d.excluded() == []
     await_verdict(c, d)

@@ -156,12 +156,22 @@ def test_a_link_that_comes_up_without_its_address_is_guarded(pair: Mesh) -> None
     eventually(lambda: leaked(pair) == 0, "the firewall's next look")
 
 
+MULTIPATH_ROUTES = {
+    "plain": "ip route add 192.0.2.1 nexthop via 198.18.1.2 nexthop via 198.18.9.2",
+    "by a group's id alone": "sysctl -qw net.ipv4.nexthop_compat_mode=0; ip nexthop add id 1 via 198.18.1.2 dev to-b;"
+                             "ip nexthop add id 2 via 198.18.9.2 dev second; ip nexthop add id 3 group 1/2;"
+                             "ip route add 192.0.2.1 nhid 3",
+}
+
+
+@pytest.mark.parametrize("route", MULTIPATH_ROUTES)
 @pytest.mark.parametrize("gateway", ["198.18.1.2", "198.18.9.2"])
-def test_each_device_of_a_multipath_route_to_a_neighbour_is_guarded(pair: Mesh, gateway: str) -> None:
+def test_each_device_of_a_multipath_route_to_a_neighbour_is_guarded(pair: Mesh, gateway: str, route: str) -> None:
     a, b = pair
     behind_a_gateway(pair)
     a.host.cable("second", ["198.18.9.1/24"], b.host, "second", ["198.18.9.2/24"])
-    a.host.run("ip route add 192.0.2.1 nexthop via 198.18.1.2 nexthop via 198.18.9.2")
+    eventually(lambda: a.host.run("ip link").count("state UP") == 2, "the carriers, which a nexthop object needs")
+    a.host.run(MULTIPATH_ROUTES[route])
     a.host.run(f"ip route replace 192.0.2.0/24 via {gateway}")
     pair.start()
     count = tally(a.host, "postrouting", "udp dport 4784")
