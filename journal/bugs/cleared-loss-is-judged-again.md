@@ -1,10 +1,17 @@
-# cleared-loss-is-judged-again
+# cleared-loss-is-judged-again: a verdict came back after `tally clear`, with no new loss
 
-**State:** not reached.
-**Known issue:** A `lossy` segment that is cleared within 35 s of its last loss becomes `lossy` again for 10 minutes, though it has lost nothing since.
+**State:** fixed.
 
-**How it showed.** A tester showed it on real routers, with a control that passes.
+**How it showed.** A tester cleared a `lossy` segment 17 s after its last loss. Its next summary showed no loss, and brought the verdict back for 10 minutes.
 
-**Cause.** `LossJudge::settle` charges the last seven intervals again, and the offence's date is not compared with the order's.
+**Cause.** Three things outlived a clear, or were dated after it.
 
-**Test.** [The tester's script](../../tests/finds/detection/cleared-loss-is-judged-again) is expected to fail. It has the steps.
+1. The rate over half a minute is judged again with each summary, and still held the old debits.
+2. The other end's word that it finds the segment lossy is acted on 6 s later. With only the first mended, the tester's script still showed that in one run of six.
+3. Both were dated when they were judged. If that fell between the order's signing and its arrival, the segment had "offended since".
+
+**Fix.** A clear wipes the debits that were settled before it, and the hearsay. A loss that is known to have ended is dated by its end. Loss that is yet to be judged still will be, so a dropper gains nothing.
+
+**Test.** `AnOrderToClear.IsNotUndoneByLossThatWasJudgedBeforeIt`, at 24 moments, with and without a way round the dropper. It fails without the fix.
+
+**Cost.** One pass over a router's segments for each clear.

@@ -320,6 +320,22 @@ TEST(AnOrderToClear, IsCarriedOutThoughAnotherOrderFollowsAtOnce) {
   }
 }
 
+// Without the way by y, c hears of b's verdict only from b's summaries, as x passes on no record.
+TEST(AnOrderToClear, IsNotUndoneByLossThatWasJudgedBeforeIt) {
+  for (const std::string cut : {"", "{at_s: 1, cut: [[b, y]]}, "}) {
+    for (Duration at = cut.empty() ? 35s : 29s; at < 40s; at += 700ms) {
+      OrderedMesh mesh(cut + "{at_s: 10, for_s: 8, attack: {routers: [x], action: drop, rate: 0.2, cover: wire}}");
+      mesh.run.run_until(at);
+      ASSERT_GT(mesh.status("a").exclusions_size(), 0);
+      const pb::Signed clear = mesh.clear({"x"});
+      mesh.wait(1s);
+      for (const char* router : {"b", "c"}) ASSERT_EQ(mesh.run.router(router)->submit_order(clear), "");
+      mesh.wait(20s);
+      for (const char* router : {"a", "z"}) EXPECT_EQ(mesh.status(router).exclusions_size(), 0) << cut << seconds(at);
+    }
+  }
+}
+
 TEST(AnOrderToClear, LetsNoDropperStay) {
   OrderedMesh mesh("{at_s: 6, attack: {routers: [x], action: drop, rate: 0.1, cover: wire}}");
   mesh.run.run_until(80s);

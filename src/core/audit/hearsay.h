@@ -6,6 +6,7 @@
 #pragma once
 
 #include "audit/penalty.h"
+#include "verdict/naming.h"
 
 namespace tallymesh::audit {
 
@@ -20,14 +21,18 @@ class Hearsay {
     if (!is_known(segment)) heard_.try_emplace(segment, clock_.now());
   }
 
-  void forgive(RouterId router) {
-    std::erase_if(heard_, [&](const auto& one) { return std::ranges::count(one.first, router) > 0; });
+  // The other end may still tell of it for a moment after `until`. If it means that, it will do so again.
+  void forgive(const Route& part, Instant until) {
+    std::erase_if(heard_, [&](const auto& one) {
+      return verdict::holds_part(one.first, part) && one.second - limits::kHearsayWait <= until;
+    });
   }
 
   void poll() {
     std::erase_if(heard_, [&](const auto& one) {
       if (clock_.now() < one.second + limits::kHearsayWait) return false;
-      if (!is_known(one.first)) penalty_.report(one.first, Offence::kLossyAtOtherEnd, clock_.now());
+      if (!is_known(one.first))
+        penalty_.report(one.first, Offence::kLossyAtOtherEnd, clock_.now(), Shown::kByWaiting, /*ended=*/one.second);
       return true;
     });
   }

@@ -31,6 +31,7 @@ struct Judgement {
     Offence offence;
     std::optional<tally::Interval> when;  // nothing if it is still going on
     Shown shown;
+    std::optional<tally::Interval> clean_from;  // if the loss is known to have ended
   };
   absl::InlinedVector<Charge, 2> charges;
   int debits = 0;  // how many were entered

@@ -82,14 +82,14 @@ bool Penalty::is_fit_to_judge(Instant when, Shown shown) const {
   return !overload_.had(link::kLagging, since) || (shown == Shown::kByCounts && !overload_.had(link::kSevere, since));
 }
 
-void Penalty::report(const Route& subject, Offence offence, Instant when, Shown shown) {
+void Penalty::report(const Route& subject, Offence offence, Instant when, Shown shown, Instant ended) {
   if (!is_fit_to_judge(when, shown)) return;
   Account& account = account_of(subject);
   const auto decisive = account.score(offence, when, clock_.now());
   if (!decisive) return;
-  // Of a loss `when` is only the start, and it may have gone on until now.
   const Weight weight = sanction_for(offence).weight;
-  const Instant last = weight == Weight::kEpisode || weight == Weight::kCut ? when - kFailureUnnoticed : clock_.now();
+  const Instant last =
+      weight == Weight::kEpisode || weight == Weight::kCut ? when - kFailureUnnoticed : std::min(ended, clock_.now());
   account.probation.offended = std::max(account.probation.offended.value_or(last), last);
   give_verdict(subject, account, *decisive);
 }

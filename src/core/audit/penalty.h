@@ -29,8 +29,9 @@ class Penalty {
       : clock_(clock), overload_(overload), self_(self), declare_(std::move(declare)) {}
 
   // A subject is a link or segment with this router at either end, and `when` is when it went wrong. An offence may be
-  // reported more than once.
-  void report(const Route& subject, Offence offence, Instant when, Shown shown = Shown::kByWaiting);
+  // reported more than once. A loss may have gone on until now, unless it is known to have `ended` before.
+  void report(const Route& subject, Offence offence, Instant when, Shown shown = Shown::kByWaiting,
+              Instant ended = Instant::max());
 
   // About once a second. Of this router's verdicts in force, those that have passed their probation.
   std::vector<Route> review(std::span<const verdict::Declaration> declared);

@@ -28,13 +28,16 @@ std::string Router::submit_order(const pb::Signed& order) {
 // Doubts have no date, so only a clear that is new here ends them.
 void Router::Parts::on_order(const Orders::Order& order) {
   journal.order(order.says);
-  if (order.says.kind() == pb::Order::CLEAR && clock.mesh() < order.end()) steering.end_doubts(order.subject);
+  if (order.says.kind() != pb::Order::CLEAR || clock.mesh() >= order.end()) return;
+  steering.end_doubts(order.subject);
+  auditor.exchange.forget_judged_loss(order.subject, order.forgives_until(clock));
 }
 
 // A clear forgives only what came before it was signed, so a router that holds one back gains nothing. Nor does it
 // settle any account: what is yet to be judged still will be.
 void Router::Parts::on_cleared(const Route& subject, Instant until) {
   auditor.probations.clear(subject, until);
+  auditor.exchange.forget_hearsay(subject, until);
   steering.forgive(subject, until);
 }
 
