@@ -11,3 +11,5 @@
 **Test.** `test_customers_without_a_route_lose_all` and `test_loss_is_not_known_without_packets`, in `tests/e2e/test_whole_answers.py`.
 
 **Cost.** Packets for an address that no router announces count as lost, as they do in `explain --customer`.
+The first version failed the tester's control: the faded remains of a few refused packets at an idle router made the range "between 0.0% and 100.0%".
+So under about two refusals a second are left out: `RecentRefusals.LeaveOutStraysAndEndWithTheOutage`.

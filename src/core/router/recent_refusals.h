@@ -17,9 +17,13 @@ class RecentRefusals {
   }
 
   // To go with a sum that fades over kLastingTime. This one ends sooner after an outage does.
-  double packets() const { return sum_ * seconds(limits::kLastingTime) / seconds(limits::kRecentTime); }
+  double packets() const {
+    return sum_ < kStrays ? 0 : sum_ * seconds(limits::kLastingTime) / seconds(limits::kRecentTime);
+  }
 
  private:
+  static constexpr double kStrays = 3;  // such as an idle host's router solicitations, which are no outage
+
   double sum_ = 0;
   uint64_t total_ = 0;
   Instant read_{};
