@@ -1,7 +1,7 @@
 # customer-counts-off: an accomplice is said to have hurt the dropper's victim
 
-**State:** not reached.
-**Known issue:** If one compromised router drops packets and its neighbour only lies for it, `tally explain` can say that the neighbour hurt the victim.
+**State:** partly fixed; the rest was tried and failed.
+**Known issue:** If one compromised router drops packets and its neighbour only lies for it, `tally explain` lists the victim under the neighbour's verdict, and can only add that the router before it may have done the damage.
 
 **How it showed.** A tester found three admissions in the guides and the journal.
 
@@ -12,5 +12,11 @@
 | A crash costs up to a minute of counts | Not run. It still does by docs/customers.md, and the answer names the time that is not covered |
 
 **Cause.** Harm is tied to the place where statements contradict each other. An accomplice that confirms receipt moves that place beyond itself.
+
+**Fix.** If another verdict names a router that the liar can have covered for, `Hurt` says that the damage may have been done there. And wherever such cover is possible, `Not proven` says so.
+
+**Tried.** To list that loss as `Not tied`, by `is_tied &= blamed_accomplices(...).empty()` in `cli/incident/hurt.cc`. The test below then passes. But no verdict names the victim, which
+`test_in_a_congested_mesh_only_the_victim_is_called_hurt[two in a row]` demands. To lay it to the other verdict would let a liar pin harm on a correct router, by getting a link to it accused.
+The ingress cannot tell more: a run in which `kansas-city` dropped alone gave it the very same places.
 
 **Test.** `test_an_accomplice_that_only_lies_is_not_said_to_have_hurt_the_victim`, in `tests/e2e/test_answers_open_bugs.py`, is expected to fail.

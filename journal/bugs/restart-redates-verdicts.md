@@ -1,10 +1,13 @@
 # restart-redates-verdicts: a restart moves the dates of verdicts
 
-**State:** not reached.
-**Known issue:** After all routers and `tally web` have restarted, the page dates each verdict up to about 4 s later than before.
+**State:** fixed.
 
 **How it showed.** A tester restarted a lab's routers, and compared the page before and after.
 
 **Cause.** A restarted router no longer reports the event in which it took the verdict. `story_of`, in `src/cli/incident/story.cc`, then gives the verdict's epoch as its date, and that lies some seconds ahead.
 
-**Test.** `TestAMeshThatIsRestarted::test_keeps_the_dates_of_its_verdicts`, in `tests/e2e/test_page_open_bugs.py`, is expected to fail.
+**Fix.** `daemon/verdict_events` keeps the events that date verdicts, in the state folder, and gives them with the first answer to `events`. They also outlast the 2,048 events in memory and the 4,000 that an open page keeps, each of which moved the date in the same way.
+
+**Test.** `TestAMeshThatIsRestarted::test_keeps_the_dates_of_its_verdicts`, in `tests/e2e/test_page_incidents.py`; and `TheEventsOfVerdicts`.
+
+**Cost.** One append for each such event, without a sync. So if most hosts lose power before the kernel has written it, the date is still the verdict's epoch.

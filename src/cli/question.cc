@@ -127,7 +127,8 @@ StandingQuestion::StandingQuestion(const Question& question)
 
 std::vector<incident::Answers::Answer> StandingQuestion::read_on() {
   briefing_.renew_trust();
-  incident::Answers all = briefing_.mesh().ask(std::bind_front(&incident::EventCursors::read_on, &cursors_));
+  incident::Answers all =
+      briefing_.mesh().ask([this](const incident::Contact& router) { return cursors_.read_on(router); });
   std::set<std::string> silent;
   for (const incident::Silence& silence : all.silent) silent.insert(silence.router);
   if (!silent_) require_an_answer(all.silent, all.answers.size());

@@ -175,6 +175,7 @@ std::string line_of(const pb::Event& event, std::string_view name, double t) {
   object.add_if_used("event", name);
   if (name == "epoch" || !event.excluded().empty()) object.add("excluded", event.excluded());
   object.add_if_used("for_load", event.for_load());
+  object.add_if_used("generations", event.generations());
   object.add_if_used("id", event.id());
   object.add_if_used("ids", event.ids());
   object.add_if_used("last_epoch", event.last_epoch());

@@ -17,5 +17,6 @@ def test_an_accomplice_that_only_lies_is_not_said_to_have_hurt_the_victim(tmp_pa
     assert {row["router"] for row in truth if row["packets"]} == {"denver"}
     stories = json.loads(tally("explain", "--json", "--run", tmp_path / "run").stdout)["verdicts"]
     [conviction] = [story for story in stories if story["id"] == "convicted:kansas-city"]
+    assert conviction["hurt"]["blamed_too"] == ["denver"] and "a liar can cover for" in conviction["suspected"]
     with known_bug("customer-counts-off"):
         assert conviction["harm"] == []

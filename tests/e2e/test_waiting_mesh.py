@@ -25,6 +25,8 @@ def test_no_date_that_a_liar_gives_to_blame_hides_it_from_the_alerts_or_makes_it
     text = scrape()
     assert 'tallymesh_router_state{state="catching_up"} 1' in text
     assert ('culprit="x"' in text, 'culprit="e"' in text) == (True, False)
+    on_the_dashboard = [line for line in text.splitlines() if line.startswith("tallymesh_excluded")]
+    assert on_the_dashboard == ['tallymesh_excluded{verdict="convicted",link="x"} 1']
 
 
 def test_resume_says_that_it_helps_one_router_only_while_a_higher_f_is_away(mesh: SmallMesh) -> None:

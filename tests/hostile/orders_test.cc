@@ -205,6 +205,18 @@ TEST(AVerdictWithoutBlame, ShowsItsTimeLeftAndNoRouterShowsMoreThanItsAuthor) {
   EXPECT_THAT(left_at("a"), testing::AllOf(testing::Gt(500), testing::Le(left_at("x") + 1)));
 }
 
+TEST(AVerdictWithoutBlame, HasNoTimeLeftOnceOneOfItsRoutersIsPardoned) {
+  OrderedMesh mesh(fmt::format("{}, {{at_s: 25, pardon: [c]}}", kThreeQuickCuts));
+  mesh.run.run_until(28s);
+  for (const char* router : {"a", "x"}) {
+    const pb::Status status = mesh.status(router);
+    ASSERT_FALSE(status.exclusions().empty()) << router;
+    for (const pb::Exclusion& one : status.exclusions()) EXPECT_EQ(one.remaining_s(), 0) << router << " " << one.id();
+  }
+  mesh.run.run_until(60s);
+  EXPECT_FALSE(mesh.is_unstable());
+}
+
 TEST(AnOrderToClear, LiftsVerdictsWithoutBlameAndBringsTrafficHomeInFiveSeconds) {
   OrderedMesh mesh(kThreeQuickCuts);
   mesh.run.run_until(60s);

@@ -33,8 +33,9 @@ TEST(EvidenceWithGaps, IsToldAsBlameOnTheNamedRoutersAlone) {
   Account account{"a"};
   const Json held = {{"id", kId}, {"verdict", "accused"}, {"routers", {"b", "*", "*", "c"}}};
   account.status = status_in({{"exclusions", Json::array({held})}});
-  const Accounts accounts{.heard = {account},
-                          .exhibit = [](const std::string&) { return Exhibit{.evidence = evidence_with_gaps()}; }};
+  const Accounts accounts{.heard = {account}, .exhibit = [](const std::string&, const Keys&) {
+                            return Exhibit{.evidence = evidence_with_gaps()};
+                          }};
   Story story = verdicts_in(accounts).at(0);
   tell(story, accounts);
   EXPECT_THAT(story.proven, HasSubstr("one of b and c is faulty"));

@@ -24,7 +24,8 @@ Hurt hurt_by(const std::string& verdict, const Names& routers, const std::vector
   Accounts accounts{.heard = {Account{"a"}}};
   status["harm"] = all;
   EXPECT_TRUE(from_json(status, accounts.heard[0].status.emplace()));
-  const auto blamed = std::make_shared<std::vector<Names>>(all_blamed);
+  const auto blamed = std::make_shared<std::vector<Story::Blamed>>();
+  for (const Names& one : all_blamed) blamed->push_back({one});
   return Hurt::by({.verdict = verdict, .routers = routers, .from = 5000, .all_blamed = blamed}, accounts);
 }
 
@@ -70,6 +71,11 @@ TEST(AConvict, SharesTheDoubtWithAnotherAtTheSameContradiction) {
   EXPECT_THAT(hurt_by("convicted", {"x"}, {kProvenNearX}, {{"w"}, {"x"}}).blamed_too, ElementsAre("w"));
   EXPECT_EQ(hurt_by("convicted", {"x"}, {kProvenNearX}, {Names{"w", "x"}, {"x"}}).tied_text(),
             "acme: 2 packets dropped.");
+}
+
+TEST(AConvict, MayOnlyHaveLiedIfThePlaceOfTheContradictionBeginsBeforeIt) {
+  EXPECT_TRUE(hurt_by("convicted", {"w"}, {kProvenNearX}).may_only_have_lied);
+  EXPECT_FALSE(hurt_by("convicted", {"x"}, {kProvenAtX}).may_only_have_lied);
 }
 
 TEST(ANewVerdict, IsSaidToHaveCountsThatMayStillGrow) {

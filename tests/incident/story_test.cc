@@ -39,7 +39,7 @@ Account account(const std::string& name, const List& exclusions, const List& eve
 
 // As from the records of a run.
 Accounts accounts_of(std::vector<Account> heard) {
-  return {.heard = std::move(heard), .exhibit = [](const std::string&) { return std::nullopt; }};
+  return {.heard = std::move(heard), .exhibit = [](const std::string&, const Keys&) { return std::nullopt; }};
 }
 
 // As from running routers, of which one may lie. Only x's conviction has any evidence.

@@ -54,7 +54,7 @@ TEST(Json, AnEventsLineHoldsEveryFieldWhateverItsBytes) {
               : field.is_array()   ? Json{text, ""}
                                    : Json(7);
     }
-    all["ids"] = {0, UINT32_MAX};
+    all["ids"] = all["generations"] = {0, UINT32_MAX};
     pb::Event event;
     ASSERT_TRUE(from_json(all, event));
     for (const double t : {0.0, 1799459877.5558422}) {

@@ -1,6 +1,7 @@
 #include "cli/incident/accounts.h"
 
 #include <fmt/core.h>
+#include <fnmatch.h>
 
 #include <algorithm>
 #include <set>
@@ -8,6 +9,7 @@
 #include "operator/bad_input.h"
 #include "operator/files.h"
 #include "operator/workers.h"
+#include "verdict/evidence.h"
 
 namespace tallymesh::incident {
 namespace {
@@ -24,12 +26,22 @@ Account read_account(const fs::path& folder, const std::string& name) {
   return account;
 }
 
-std::optional<Exhibit> read_exhibit(const fs::path& run_folder, const std::string& id) {
-  const fs::path file = run_folder / "evidence" / evidence_file_name(id);
-  Exhibit exhibit;
-  if (!fs::exists(file) || !exhibit.evidence.ParseFromString(read_file(file))) return std::nullopt;
-  exhibit.check = fmt::format("tally-verify --key {} {}", (run_folder / "operator.pub").string(), file.string());
-  return exhibit;
+std::optional<Exhibit> read_exhibit(const fs::path& run_folder, const std::string& id, const Keys& keys) {
+  const auto read = [&](const fs::path& file) -> std::optional<Exhibit> {
+    Exhibit exhibit;
+    if (!fs::exists(file) || !exhibit.evidence.ParseFromString(read_file(file))) return std::nullopt;
+    const auto record = verdict::finding_in(exhibit.evidence);
+    if (record && !fits_keys(*record, keys)) return std::nullopt;
+    exhibit.check = fmt::format("tally-verify --key {} {}", (run_folder / "operator.pub").string(), file.string());
+    return exhibit;
+  };
+  if (auto first = read(run_folder / "evidence" / evidence_file_name(id))) return first;
+  std::error_code absent;
+  for (const fs::path& file : fs::directory_iterator(run_folder / "evidence", absent)) {
+    if (::fnmatch(evidence_file_pattern(id).c_str(), file.filename().c_str(), 0) != 0) continue;
+    if (auto later = read(file); later && !keys.empty()) return later;
+  }
+  return std::nullopt;
 }
 
 }  // namespace
@@ -45,6 +57,12 @@ void Account::add_event(const Json& event) {
   if (from_json(event, timed.event)) events.push_back(std::move(timed));
 }
 
+void Account::keep_events(size_t most) {
+  auto surplus = std::ssize(events) - static_cast<ptrdiff_t>(most);
+  std::erase_if(events, [&](const TimedEvent& timed) { return !is_blame(timed.event.verdict()) && surplus-- > 0; });
+  events.erase(events.begin(), events.begin() + std::max<ptrdiff_t>(surplus, 0));
+}
+
 bool Account::holds(const std::string& id) const {
   return status && std::ranges::count(status->exclusions(), id, &pb::Exclusion::id) > 0;
 }
@@ -53,9 +71,10 @@ size_t Account::partition() const {
   return status->mesh_routers() > 0 ? status->joined_routers() : status->reachable_routers();  // of an older release
 }
 
-Standing Scrutiny::standing(const std::string& id) const {
+Standing Scrutiny::standing(const std::string& id, const Keys& keys) const {
   const auto found = cases.find(id);
-  return found == cases.end() ? Standing::kNone : found->second.standing;
+  if (found == cases.end()) return Standing::kNone;
+  return keys.empty() || fits_keys(found->second.proofs.at(0)->record, keys) ? found->second.standing : Standing::kNone;
 }
 
 size_t Accounts::witnesses() const {
@@ -121,7 +140,9 @@ Accounts read_accounts(const fs::path& run_folder) {
     Account& account = accounts.heard[index];
     account = read_account(run_folder / "routers" / account.name, account.name);
   });
-  accounts.exhibit = [run_folder](const std::string& id) { return read_exhibit(run_folder, id); };
+  accounts.exhibit = [run_folder](const std::string& id, const Keys& keys) {
+    return read_exhibit(run_folder, id, keys);
+  };
   return accounts;
 }
 

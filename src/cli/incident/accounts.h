@@ -9,6 +9,7 @@
 #include <optional>
 #include <vector>
 
+#include "cli/incident/keys.h"
 #include "cli/incident/support.h"
 #include "operator/evidence_file.h"
 #include "operator/json.h"
@@ -49,6 +50,8 @@ struct Account {
   Json process;                      // as in a status, of a router that is asked now
 
   void add_event(const Json& event);
+  // Forgets the oldest beyond so many. Those of blame go last.
+  void keep_events(size_t most);
   bool holds(const std::string& id) const;
   // By its own word: how many routers it is joined to, with itself and without convicts; and whether most are not.
   size_t partition() const;
@@ -93,7 +96,8 @@ struct Scrutiny {
   // By id, what is signed of the verdicts without blame. Absent if a vote will do: see declarations.h.
   std::optional<std::map<std::string, verdict::Exclusion>> declared;
 
-  Standing standing(const std::string& id) const;
+  // With `keys`, evidence against other keys is none.
+  Standing standing(const std::string& id, const Keys& keys = {}) const;
   bool awaits_pardon(const std::string& id) const { return cases.contains(id) && cases.at(id).awaits_pardon; }
 };
 
@@ -101,7 +105,7 @@ struct Accounts {
   std::vector<Account> heard;
   std::vector<Silence> silent;
   Names set_aside;  // not believed: the convicted, or in a run's records the compromised
-  std::function<std::optional<Exhibit>(const std::string& id)> exhibit;
+  std::function<std::optional<Exhibit>(const std::string& id, const Keys& keys)> exhibit;
   std::vector<Account> convicts;     // the accounts of the running routers that are set aside
   std::optional<Scrutiny> scrutiny;  // absent for a run, of which only the correct routers are read
   std::optional<Support> support;    // absent unless these come from a Briefing

@@ -14,6 +14,16 @@ size_t size_of_mesh(const Accounts& accounts) {
   return claims[claims.size() / 2];
 }
 
+size_t routers_out_of_reach(const Accounts& accounts) {
+  std::vector<size_t> claims = {0};
+  for (const Account& account : accounts.heard) {
+    const size_t routers = account.status ? account.status->mesh_routers() : 0;
+    claims.push_back(routers == 0 ? 0 : routers - std::min(routers, account.partition()));
+  }
+  std::ranges::sort(claims);
+  return claims[claims.size() / 2];
+}
+
 }  // namespace
 
 Coverage::Coverage(const Mesh& mesh, const Accounts& accounts, Of subject, const Names& everyone)
@@ -43,6 +53,8 @@ Coverage::Coverage(const Mesh& mesh, const Accounts& accounts, Of subject, const
   if (only_convicts_.size() < heard_) only_convicts_.clear();
   not_heard_.assign(missing.begin(), missing.end());
   const size_t routers = size_of_mesh(accounts);
+  out_of_reach_ = routers_out_of_reach(accounts);
+  is_split_ = !cut_off_.empty() || (out_of_reach_ > 0 && heard_ + out_of_reach_ > routers);
   not_asked_ = routers - std::min(routers, heard_ + silent_.size());
 }
 
@@ -90,6 +102,7 @@ Json Coverage::json() const {
               {"not_heard", not_heard_},   {"not_asked", not_asked_}, {"cut_off", cut_off_},
               {"convicted", convicted_},   {"revoked", revoked_},     {"left_out", Json::object()}};
   for (const auto& [list, cut] : cuts_) all["left_out"][list] = cut.left_out;
+  all.update({{"out_of_reach", out_of_reach_}, {"split", is_split_}});
   if (!is_complete()) all["shortfall"] = shortfall();
   if (support_) all.update(support_->json());
   if (heard_ == 0) all["may_be_behind"] = true;

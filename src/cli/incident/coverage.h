@@ -49,6 +49,8 @@ class Coverage {
   Of subject_;
   size_t heard_;
   size_t not_asked_ = 0;
+  size_t out_of_reach_ = 0;  // routers to which most of those heard have no way
+  bool is_split_ = false;    // also if in equal halves, of which neither is cut off from most
   std::vector<Silence> silent_;
   Names not_heard_;
   Names cut_off_;

@@ -51,6 +51,15 @@ bool is_timely(const pb::Harm& harm, const Story& story, bool is_proven) {
   return is_proven || harm.last_at() >= story.from - kHarmBeforeVerdict;
 }
 
+// Until a pardon kills the blamed key, a later one clears nobody.
+bool is_of_another_incident(const pb::Harm& harm, const Keys& blamed, bool has_ended) {
+  const Keys then = keys_in(harm);
+  return std::ranges::any_of(blamed, [&](const auto& key) {
+    const auto found = then.find(key.first);
+    return found != then.end() && (has_ended ? found->second != key.second : found->second < key.second);
+  });
+}
+
 bool is_overflow(const pb::Harm& harm) { return harm.cause() == pb::Harm::OVERFLOW; }
 
 // An excuse may be true, even a convict's. So blame answers only for what a contradiction places, and a queue's drops
@@ -76,9 +85,11 @@ bool is_found_elsewhere(const pb::Harm& harm, const Story& story, const Names& p
 Names others_blamed_for(const pb::Harm& harm, const Story& story) {
   Names others;
   if (!story.blames() || !story.all_blamed) return others;
-  for (const Names& routers : *story.all_blamed) {
+  for (const Story::Blamed& blamed : *story.all_blamed) {
+    const Names& routers = blamed.routers;
     const Names part = part_under_verdict(names_of(harm.routers()), routers);
     if (!lies_in(names_of(harm.proven_at()), part) || overlap(part, story.routers)) continue;
+    if (is_of_another_incident(harm, blamed.keys, blamed.has_ended)) continue;
     if (!harm.found_at().empty() && !overlap(part, names_of(harm.found_at()))) continue;
     std::ranges::copy_if(part, std::back_inserter(others),
                          [&](const auto& one) { return std::ranges::count(routers, one); });
@@ -90,6 +101,27 @@ Names others_blamed_for(const pb::Harm& harm, const Story& story) {
 bool is_anothers(const pb::Harm& harm, const Names& part, const Names& others) {
   const Names found = names_of(harm.found_at());
   return overlap(found, others) && !overlap(found, part);
+}
+
+// A liar that confirms receipt of what an accomplice has dropped moves the contradiction beyond both. These are the
+// routers that it can so have lied for.
+Names routers_covered_by(const Names& part, const pb::Harm& harm) {
+  const Names place = names_of(harm.proven_at());
+  return {place.begin(),
+          std::min(std::ranges::find_first_of(place, part), std::ranges::find_first_of(place, harm.found_at()))};
+}
+
+// Those of them that another verdict blames. A forgery has no trace here, and is left to others_blamed_for().
+Names blamed_accomplices(const pb::Harm& harm, const Story& story, const Names& part) {
+  if (!story.blames() || !story.all_blamed || harm.found_at().empty()) return {};
+  Names routers = routers_covered_by(part, harm);
+  std::erase_if(routers, [&](const std::string& router) {
+    return std::ranges::none_of(*story.all_blamed, [&](const Story::Blamed& other) {
+      return overlap({router}, other.routers) && !overlap(other.routers, story.routers) &&
+             !is_of_another_incident(harm, other.keys, other.has_ended);
+    });
+  });
+  return routers;
 }
 
 uint64_t total(const Harms& harms, auto count_of) {
@@ -156,17 +188,24 @@ void add_account(Hurt& hurt, const Story& story, const Account& account) {
     if (harm.routers().empty() || harm.routers(0) != account.name) continue;
     if (std::ranges::find(harm.routers(), story.routers[0]) == harm.routers().end()) continue;  // as nearly all are
     const Names part = part_under_verdict(names_of(harm.routers()), story.routers);
-    if (part.empty()) continue;
+    if (part.empty() || is_of_another_incident(harm, story.keys, story.until.has_value())) continue;
     const Names others = others_blamed_for(harm, story);
     const bool is_tied = known_damage(harm) > 0 && is_placed(harm, story, part) && !is_anothers(harm, part, others);
     if (!is_timely(harm, story, is_tied && story.blames())) continue;
     // Another router's queue has owned up to these. And `congested` is no reason to list all that passed.
     if (!is_tied && (!story.excludes() || (is_overflow(harm) && !lies_in(names_of(harm.found_at()), part)))) continue;
-    (is_tied ? hurt.tied : hurt.untied).push_back(harm);
+    pb::Harm& row = (is_tied ? hurt.tied : hurt.untied).emplace_back(harm);
+    // A conviction that has replaced an accusation may still keep the traffic away.
+    if (story.until &&
+        (story.narrowed_to.empty() || !account.holds("convicted:" + story.narrowed_to) || !harm.detour().empty()))
+      *row.mutable_new_route() = harm.detour();
     if (!is_tied && harm.cause() == pb::Harm::LINK_FAILURE && is_placed(harm, story, part))
       hurt.cut_off.push_back(harm);
+    hurt.may_only_have_lied |= is_tied && story.blames() && !routers_covered_by(part, harm).empty();
     hurt.is_also_elsewhere |= is_tied && is_found_elsewhere(harm, story, part);
-    if (is_tied) std::ranges::copy(others, std::back_inserter(hurt.blamed_too));
+    if (!is_tied) continue;
+    std::ranges::copy(others, std::back_inserter(hurt.blamed_too));
+    std::ranges::copy(blamed_accomplices(harm, story, part), std::back_inserter(hurt.blamed_too));
   }
 }
 

@@ -20,6 +20,7 @@ struct Hurt {
   Names restarted;        // soon after the verdict, and so perhaps before they had counted and stored all
   Names blamed_too;       // routers of other verdicts, to which some of `tied` can be laid just as well
   bool is_early = false;  // the verdict is so new that ingresses are still waiting for reports
+  bool may_only_have_lied = false;  // about some of `tied`, for a router just before it
 
   static Hurt by(const Story& story, const Accounts& accounts);
 

@@ -65,22 +65,39 @@ class Server : public httplib::Server {
 class LiveView {
  public:
   LiveView(incident::Mesh mesh, std::string title)
-      : briefing_(std::move(mesh), incident::Briefing::Of::kBoth), title_(std::move(title)) {}
+      : briefing_(std::in_place, std::move(mesh), incident::Briefing::Of::kBoth), title_(std::move(title)) {}
 
   Json get() {
     const std::scoped_lock lock(mutex_);
     if (std::chrono::steady_clock::now() >= stale_at_) {
       const auto began = std::chrono::steady_clock::now();
-      view_ = view_of_mesh(briefing_, title_);
+      const incident::Accounts& accounts = gather();
+      view_ = view_of_mesh(*briefing_, accounts, prefixes_, title_);
       stale_at_ = std::max(std::chrono::steady_clock::now() + kFreshFor,
-                           began + std::ssize(briefing_.mesh().contacts()) * kTimeForEachRouter);
+                           began + std::ssize(briefing_->mesh().contacts()) * kTimeForEachRouter);
     }
     return view_;
   }
 
  private:
+  // A socket that was silent at the start, or had a dead key, may have a name by now.
+  const incident::Accounts& gather() {
+    const incident::Accounts& accounts = briefing_->gather();
+    const auto answers_without_name = [&](const incident::Contact& contact) {
+      return contact.name == contact.path &&
+             std::ranges::count(accounts.silent, contact.name, &incident::Silence::router) == 0;
+    };
+    if (std::ranges::none_of(briefing_->mesh().contacts(), answers_without_name)) return accounts;
+    incident::Mesh renamed = briefing_->mesh();
+    renamed.learn_names();
+    if (renamed.names() == briefing_->mesh().names() && renamed.impostors() == briefing_->mesh().impostors())
+      return accounts;
+    return briefing_.emplace(std::move(renamed), incident::Briefing::Of::kBoth).gather();
+  }
+
   std::mutex mutex_;
-  incident::Briefing briefing_;
+  std::optional<incident::Briefing> briefing_;
+  Prefixes prefixes_;
   std::string title_;
   Json view_;
   std::chrono::steady_clock::time_point stale_at_;

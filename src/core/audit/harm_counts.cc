@@ -43,20 +43,35 @@ void keep_worst(std::vector<HarmCounts::Row>& rows, size_t most) {
 
 }  // namespace
 
+std::vector<uint32_t> HarmCounts::generations_on(const Route& route) const {
+  std::vector<uint32_t> generations;
+  for (const RouterId router : route) generations.push_back(generation_of(router));
+  return generations;
+}
+
+uint32_t HarmCounts::generation_of(RouterId router) const {
+  const wire::Certificate* certificate = context_.topology.certificate(router);
+  return certificate ? certificate->generation : 0;
+}
+
 // Null if there is no room.
 Harm* HarmCounts::count_on(const Route& route, Key key, tally::BucketId bucket, bool is_reported) {
   const Instant now = context_.clock.now();
   const bool has_room = open_counts_ < (is_reported ? kMostOpenCounts : kMostOpenCounts / 2);
   if (!has_room && !(routes_.contains(route) && routes_.at(route).by_key.contains(key))) return nullptr;
   Counts& counts = routes_[route];
-  const auto [entry, is_new] = counts.by_key.try_emplace(key, Harm{.cause = key.cause, .first = now});
-  open_counts_ += is_new;
-  if (is_new && (key.cause == Cause::kForgery || context_.ledger.excluded().worst_in(route)))
-    counts.is_of_interest = true;
+  const auto [entry, is_first] = counts.by_key.try_emplace(key);
+  open_counts_ += is_first;
+  Harm& harm = entry->second;
+  if (!std::ranges::equal(route, harm.generations, {}, [&](RouterId router) { return generation_of(router); })) {
+    if (!is_first && counts.is_of_interest) ended_.emplace_back(route, key.customer, harm);
+    harm = {.cause = key.cause, .first = now, .generations = generations_on(route)};
+    if (key.cause == Cause::kForgery || context_.ledger.excluded().worst_in(route)) counts.is_of_interest = true;
+  }
   revision_ += counts.is_of_interest;
-  entry->second.last = now;
-  entry->second.bucket = bucket;
-  return &entry->second;
+  harm.last = now;
+  harm.bucket = bucket;
+  return &harm;
 }
 
 void HarmCounts::on_damage(const Route& route, const tally::Damage& damage) {

@@ -24,6 +24,7 @@ struct Harm {
   Instant first{};
   Instant last{};
   tally::BucketId bucket = 0;
+  std::vector<uint32_t> generations;  // of the keys of the route's routers. With another key, another incident begins
 };
 
 // What is kept when there is no room for all: the best founded, and then the largest.
@@ -74,6 +75,8 @@ class HarmCounts {
     Instant asked;
   };
 
+  std::vector<uint32_t> generations_on(const Route& route) const;
+  uint32_t generation_of(RouterId router) const;
   Harm* count_on(const Route& route, Key key, tally::BucketId bucket, bool is_reported);
   Places accomplices(const Route& route, size_t first, size_t last) const;
   void place_forgery(const Route& route, Harm& harm);

@@ -2,6 +2,8 @@
 // So are its suspects, or a restart would send its victims back to them.
 #pragma once
 
+#include <variant>
+
 #include "audit/auditor.h"
 #include "forward/customers.h"
 #include "steer/steering.h"
@@ -19,13 +21,20 @@ class HarmBook {
   void on_step();
   // Writes it if it has changed, and the disk has nothing else to do.
   void save();
+  // Before traffic follows the new excluded set: where it went is about to be forgotten.
+  void keep_detours(const verdict::ExcludedSet& before);
   // The worst of this boot and the earlier ones, each with the route that its traffic takes now.
   void describe(pb::Status& status) const;
 
  private:
+  // A customer, its route, and when it was last harmed there: in this boot, or in Unix seconds.
+  using EntryKey = std::tuple<std::string, std::vector<std::string>, std::variant<Instant, double>>;
   struct Entry {
     pb::Harm harm;
+    std::variant<Instant, double> last;
     tally::BucketId bucket = 0;
+
+    EntryKey key() const { return {harm.customer(), {harm.routers().begin(), harm.routers().end()}, last}; }
   };
   // From the disk. Its age is a guess until the time is known, so until then it stays there as it is.
   template <typename Message>
@@ -49,6 +58,7 @@ class HarmBook {
   const forward::Customers& customers_;
   steer::Steering& steering_;
   pb::Book earlier_;
+  std::map<EntryKey, Route> detours_;
   std::vector<Undated<pb::Book::Suspicion>> suspicions_;
   std::vector<Undated<pb::Book::Doubt>> doubts_;
   double forgotten_before_ = 0;  // earlier harm, in Unix seconds

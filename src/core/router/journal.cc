@@ -108,6 +108,9 @@ void Journal::exclusion(std::string_view name, const verdict::Exclusion& exclusi
   event.set_verdict(std::string(verdict::name_of(exclusion.verdict)));
   for (const auto& router : shown.routers) event.add_routers(router.name);
   for (const auto& router : shown.routers) event.add_ids(number(router.id));
+  if (is_blame(exclusion.verdict)) {
+    for (const auto& router : shown.routers) event.add_generations(router.generation);
+  }
   host_.log(event);
 }
 

@@ -50,6 +50,8 @@ void Router::Parts::obey(const verdict::ExcludedSet& before, const std::string& 
   const verdict::ExcludedSet& now = ledger.excluded();
   const bool has_blame_changed = blame_in(before) != blame_in(now);
   const bool is_only_blame = has_blame_changed && now.only_adds_blame_to(before);
+  const auto has_ended = [&](const auto& one) { return !now.holds(one.second) && !now.replaces(one.second); };
+  if (!is_only_blame && std::ranges::any_of(before.all(), has_ended)) harm.keep_detours(before);
   is_only_blame ? table.on_blame_added() : table.on_excluded_set_changed(has_blame_changed);
   steering.on_excluded_set_changed(now);
   if (has_blame_changed) forwarder.filter().on_blame_changed();
@@ -61,8 +63,8 @@ void Router::Parts::obey(const verdict::ExcludedSet& before, const std::string& 
     auditor.inquest.on_excluded(exclusion);
     journal.exclusion("excluded", exclusion, /*is_old=*/!links.caught_up());
   }
-  for (const auto& [id, exclusion] : before.all()) {
-    if (!now.holds(exclusion) && !now.replaces(exclusion)) journal.exclusion("readmitted", exclusion);
+  for (const auto& one : before.all()) {
+    if (has_ended(one)) journal.exclusion("readmitted", one.second);
   }
 }
 

@@ -23,7 +23,12 @@ TimeLeft::TimeLeft(RouterId self, const Clock& clock, const verdict::Ledger& led
     const audit::Probation own =
         record->author() == self ? penalty.probation_of(verdict::route_of(record->parties)) : audit::Probation();
     Duration& left = left_[{*record->verdict, from_lower_end(record->parties)}];
-    left = std::max(left, (own.declared > 0 ? own.until : signing + record->probation) - clock.now());
+    // Its author lifts it on hearing of a pardon for any of its routers.
+    const bool is_forgiven = std::ranges::any_of(record->parties, [&](const verdict::Record::Party& router) {
+      return ledger.excluded().is_dead_key(router.id, router.generation);
+    });
+    const Instant signed_end = is_forgiven ? clock.now() : signing + record->probation;
+    left = std::max(left, (own.declared > 0 ? own.until : signed_end) - clock.now());
   }
   // A verdict on a router follows from those on its links and segments, and may fall with the first of them.
   for (const auto& [id, exclusion] : ledger.excluded().all()) {

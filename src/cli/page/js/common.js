@@ -11,8 +11,11 @@ const count = d3.format(',');
 const plural = (n, noun) => `${count(n)} ${noun}${n === 1 ? '' : 's'}`;
 const span = s => `${s.toFixed(Math.abs(s) < 10 ? 2 : 1)} s`;
 const nameOf = routers => routers.join(' – ');
+const fewOf = routers => routers.length > 3 ? plural(routers.length, 'router') : routers.join(', ');
 const holdsAt = (spell, t) => spell.from <= t && (spell.until == null || t < spell.until);
 const inForce = verdict => verdict.until == null;
+// Whether an empty list may be read as "none".
+const knowsAll = view => !view.stale && view.witnesses > 0 && view.complete !== false;
 const excludes = verdict => verdict.claim !== 'congested';
 const blames = verdict => ['accused', 'convicted'].includes(verdict.claim);
 const isUnfounded = verdict => verdict.congestion?.reading === 'unfounded';

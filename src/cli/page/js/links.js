@@ -22,15 +22,17 @@ function linkRows(view, found) {
 function Links({view, found}) {
   const rows = useMemo(() => linkRows(view, found), [view, found]);
   const shown = rows.slice(0, MOST_LINKS_LISTED[found ? 'found' : 'busiest']);
-  const troubles = troublesAt(view, view.end).filter(spell => spell.routers.length === 2);
-  const states = new Map(troubles.map(spell => [d3.sort(spell.routers).join(' '), spell.state]));
+  const troubles = troublesAt(view).filter(spell => spell.routers.length === 2);
+  const states = d3.rollup(troubles, spells => [...new Set(spells.map(spell => spell.state))], spell => d3.sort(spell.routers).join(' '));
   const row = ([from, to, percent]) => {
-    const state = states.get(d3.sort([from, to]).join(' '));
-    return html`<tr><td>${from} → ${to}</td><td class=${state}>${state}</td>
+    const state = states.get(d3.sort([from, to]).join(' ')) ?? [];
+    return html`<tr><td>${from} → ${to}</td><td class=${state.at(-1)}>${state.join(', ')}</td>
       <td>${percent ? `${percent.toFixed(1)}%` : '–'}<meter max="100" value=${percent ?? 0} /></td></tr>`;
   };
+  const abridged = view.routers.filter(router => router.more_prefixes_in != null).map(router => router.name);
   return html`<div id="loads">
     <h2>${found ? `Links of ${found.size === 1 ? [...found][0] : plural(found.size, 'router')}` : 'Busiest links'}</h2>
+    ${found && abridged.length > 0 && html`<p class="soft">The search lacks some prefixes of ${fewOf(abridged)}.</p>`}
     <table>${shown.map(row)}</table>
     <p class="soft">${rows.length > shown.length && `${count(rows.length - shown.length)} more. `}
       Load is what a link is offered${view.mode === 'live' ? '' : ' at the end'}, over its capacity. There is no figure if it is idle, its capacity is unknown, or its sender was not heard.</p>

@@ -4,10 +4,11 @@ const LEAST_LOAD_DRAWN = 10;  // percent
 const MOST_FOUND = 32;  // beyond that, only their sites are ringed
 const MOST_CONGESTED = 24;  // beyond that, only those that their neighbours do not bear out are drawn
 
-// Everything that is wrong at time t, mildest first, so that the worst is drawn on top.
+// Everything that is wrong at time t, mildest first, so that the worst is drawn on top. Without t it is the end, and
+// what is live then goes by no clock: the routers' may be ahead.
 function troublesAt(view, t) {
   const verdicts = view.verdicts.filter(verdict => !verdict.doubtful).map(verdict => ({...verdict, state: verdict.verdict}));
-  const troubles = [...view.troubles, ...verdicts].filter(spell => holdsAt(spell, t));
+  const troubles = [...view.troubles, ...verdicts].filter(spell => t == null && view.mode === 'live' ? inForce(spell) : holdsAt(spell, t ?? view.end));
   const isCrowd = troubles.filter(spell => !excludes(spell)).length > MOST_CONGESTED;
   return d3.sort(troubles.filter(spell => !isCrowd || excludes(spell) || isUnfounded(spell)), spell => severity(spell.state));
 }
@@ -37,7 +38,7 @@ function sceneOf(view, layout, opened, troubles, routes, found) {
   for (const spell of troubles) {
     const blamed = spell.routers.length === 1 || spell.state === 'accused' ? spell.routers : [];
     for (const node of blamed.map(name => nodeOf.get(name)).filter(Boolean)) {
-      Object.assign(node, {state: spell.state, verdict: spell.id, importance: 2 + severity(spell.state)});
+      Object.assign(node, {state: spell.state, verdict: spell.incident, importance: 2 + severity(spell.state)});
     }
   }
   // A router that stands out from a closed site leaves its ordinary links with the site.
@@ -153,7 +154,7 @@ function NetworkMap({view, moment, selected, detour, found, onSelect}) {
   const routes = detour ? [detour.routers, detour.new_route] : [];
   // A live view is new every second, and the map must not move unless the network has changed.
   const layout = useMemo(() => layOut(view, width || 900, height || 500), [width, height, view.routers.length, view.links.length]);
-  const scene = useMemo(() => sceneOf(view, layout, opened, troublesAt(view, moment ?? view.end), routes, [...found ?? []]),
+  const scene = useMemo(() => sceneOf(view, layout, opened, troublesAt(view, moment), routes, [...found ?? []]),
                         [view, layout, opened, moment, detour, found]);
   const onNode = node => {
     if (node.verdict) onSelect(node.verdict);
@@ -162,7 +163,7 @@ function NetworkMap({view, moment, selected, detour, found, onSelect}) {
   const involved = (found ? [...found] : [...selected?.routers ?? [], ...routes.flat()]).map(name => layout.placeOf.get(name)).filter(Boolean);
   const zoomButton = zoom !== d3.zoomIdentity ? ['Show all', d3.zoomIdentity]
                    : involved.length > 0 && [`Zoom to ${found ? 'what was found' : nameOf(selected.routers)}`, zoomAround(involved, width, height)];
-  const when = moment != null ? `At ${timeLabel(view, moment)}` : view.mode === 'live' ? 'Now' : 'At the end of the run';
+  const when = moment != null || view.stale ? `At ${timeLabel(view, moment ?? view.end)}` : view.mode === 'live' ? 'Now' : 'At the end of the run';
   return html`<section class="card map" ref=${box}>
     <svg ref=${svg} width=${width} height=${height} role="img" aria-label="Map of the network">
       ${width > 0 && html`<${Drawing} ...${{scene, zoom, routes, width, height, onNode}} land=${layout.land} showsLoad=${moment == null} />`}

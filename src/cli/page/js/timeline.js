@@ -4,17 +4,24 @@ const LANE = 19;
 const PLOT = 50;
 const MOST_LANES = 8;  // of each kind
 
-const fewOf = routers => routers.length > 3 ? plural(routers.length, 'router') : routers.join(', ');
+const faultsOf = view => view.faults.filter(fault => fault.kind !== 'attack' || !view.strikes.some(s => fault.routers.includes(s.router)));
+
+function omissionsOf(view) {
+  const totals = {faults: faultsOf(view).length, attacks: view.strikes.length, verdicts: view.verdicts.length + view.more_verdicts,
+                  streams: view.streams.length};
+  const cuts = Object.entries(totals).filter(([, total]) => total > MOST_LANES).map(([kind, total]) => `${MOST_LANES} of ${count(total)} ${kind}`);
+  return [cuts.length > 0 && `It shows only ${new Intl.ListFormat('en-GB').format(cuts)}.`,
+          view.with_history < view.witnesses && `Past failures and moves are only those that ${view.with_history} of the routers saw.`].filter(Boolean);
+}
 
 function lanesOf(view) {
-  const faults = view.faults.filter(fault => fault.kind !== 'attack' || !view.strikes.some(s => fault.routers.includes(s.router)));
   const verdictLane = verdict => ({
-    kind: verdict.verdict, label: `${verdict.verdict} ${nameOf(verdict.routers)}`, verdict: verdict.id,
+    kind: verdict.verdict, label: `${verdict.verdict} ${nameOf(verdict.routers)}`, verdict: verdict.incident,
     held: [verdict], bars: [{from: verdict.from, until: verdict.spread}],
   });
   const ticks = (kind, label, spells) => spells.length ? [{kind, label, bars: spells.map(({from}) => ({from, until: from}))}] : [];
   return [
-    ...faults.slice(0, MOST_LANES).map(fault => ({kind: 'fault', label: `${fault.kind} ${fewOf(fault.routers)}`, bars: [fault]})),
+    ...faultsOf(view).slice(0, MOST_LANES).map(fault => ({kind: 'fault', label: `${fault.kind} ${fewOf(fault.routers)}`, bars: [fault]})),
     ...view.strikes.slice(0, MOST_LANES).map(strike => ({kind: 'harm', label: `harm by ${strike.router}`, bars: [strike]})),
     ...ticks('down', 'links went down', view.troubles.filter(spell => spell.state === 'down' && spell.from > view.start && spell.from < view.end)),
     ...ticks('moved', 'traffic moved', view.moves),
@@ -105,11 +112,12 @@ function Timeline({view, moment, selected, onMoment, onSelect}) {
     <div ref=${box}><svg width=${width} height=${height + 18} role="img" aria-label="Timeline">
       <clipPath id="plot"><rect x=${GUTTER} width=${x.range()[1] - GUTTER} height=${PLOT} /></clipPath>
       <${Grid} ...${{view, x, height}} />
-      ${lanes.length + streams.length === 0 && html`<text y="14">Nothing has happened.</text>`}
+      ${lanes.length + streams.length === 0 && html`<text y="14">${knowsAll(view) ? 'Nothing has happened.' : 'What has happened is not known.'}</text>`}
       ${lanes.map((lane, i) => html`<${Lane} ...${{lane, x, onSelect}} y=${i * LANE} end=${view.end} />`)}
       ${streams.map((stream, i) => html`<${DeliveryPlot} ...${{stream, x}} y=${lanes.length * LANE + i * PLOT + 4} />`)}
       ${moment != null && html`<line class="cursor" x1=${x(moment)} x2=${x(moment)} y2=${height} />`}
       <${Brush} ...${{x, height, onMoment}} onZoom=${setZoomed} />
     </svg></div>
+    ${omissionsOf(view).map(words => html`<p class="soft" style="font-size: 12px">${words}</p>`)}
   </section>`;
 }

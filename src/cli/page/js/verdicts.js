@@ -8,7 +8,9 @@ const touches = (route, verdict) => verdict.routers.every(name => name === ANY_R
 function movesFor(view, verdict) {
   // In a large mesh some traffic is always leaving any hub, for congestion.
   const earliest = verdict.noticed == null ? -Infinity : Math.min(verdict.noticed, verdict.from) - SKEW_S;
-  return view.moves.filter(move => move.from > earliest && Math.abs(move.from - verdict.from) < NEAR_S &&
+  const earlier = view.verdicts?.filter(other => other.id === verdict.id && other.from < verdict.from) ?? [];
+  const turn = {from: d3.max(earlier, other => other.until) ?? -Infinity, until: verdict.narrowed_to ? null : verdict.until};
+  return view.moves.filter(move => move.from > earliest && Math.abs(move.from - verdict.from) < NEAR_S && holdsAt(turn, move.from) &&
                                    touches(move.routers, verdict) && !touches(move.new_route, verdict));
 }
 
@@ -17,9 +19,13 @@ function detoursOf(view, verdict) {
   return verdict.harm.length ? verdict.harm : movesFor(view, verdict).slice(0, 1);
 }
 
+const isOfOneIncident = (accusation, verdict) => blames(verdict)
+    ? Object.entries(verdict.generations).every(([name, key]) => accusation.generations[name] === key) : holdsAt(accusation, verdict.from);
+
 function stepsOf(view, verdict) {
-  const strikes = view.strikes.filter(strike => verdict.routers.includes(strike.router));
-  const accusations = view.verdicts.filter(other => other !== verdict && other.verdict === 'accused' && touches(other.routers, verdict));
+  const strikes = view.strikes.filter(strike => verdict.routers.includes(strike.router) && holdsAt(strike.key, verdict.from));
+  const accusations = view.verdicts.filter(other => other !== verdict && other.verdict === 'accused' && touches(other.routers, verdict) &&
+                                                    isOfOneIncident(other, verdict));
   const steps = [
     strikes.length ? [d3.min(strikes, strike => strike.from), 'First harmful packet']
                    : [verdict.noticed, 'An ingress first learns of damage'],
@@ -66,7 +72,7 @@ function Paths({verdict, detour}) {
   const hops = route => route.map((name, i) => [i > 0 && ' → ', verdict.routers.includes(name) ? html`<b class="culprit">${name}</b>` : name]);
   return html`<ul class="paths">
     <li><span>Old path</span><span>${hops(detour.routers)}</span></li>
-    <li><span>New path</span><span>${detour.new_route.length ? hops(detour.new_route) : 'none'}</span></li>
+    <li><span>New path</span><span>${detour.new_route.length ? hops(detour.new_route) : inForce(verdict) ? 'none' : 'not known'}</span></li>
   </ul>`;
 }
 
@@ -100,11 +106,12 @@ function Story({view, verdict, detour, onDetour}) {
 function Verdicts({view, listed, found, selected, onSelect, ...story}) {
   return html`<aside class="card">
     <h2>Verdicts</h2>
-    ${view.verdicts.length === 0 && html`<p class="soft">None. No router, link or segment is excluded.</p>`}
-    ${view.verdicts.length > 0 && listed.length === 0 && html`<p class="soft">None for this search.</p>`}
+    ${view.verdicts.length === 0 && html`<p class="soft">${knowsAll(view) ? 'None. No router, link or segment is excluded.' : 'None is known, but there may be some.'}</p>`}
+    ${view.verdicts.length > 0 && listed.length === 0 && html`<p class="soft">None ${knowsAll(view) && !view.more_verdicts ? '' : 'is listed '}for this search.</p>`}
+    ${view.more_verdicts > 0 && html`<p class="soft">The list lacks ${plural(view.more_verdicts, 'more verdict')}, no graver than these: see tally explain.</p>`}
     ${listed.map(verdict => html`
-      <div key=${verdict.id} class="verdict ${verdict.verdict} ${inForce(verdict) ? '' : 'ended'}" data-id=${verdict.id}>
-        <button aria-expanded=${verdict === selected} onClick=${() => onSelect(verdict === selected ? null : verdict.id)}>
+      <div key=${verdict.incident} class="verdict ${verdict.verdict} ${inForce(verdict) ? '' : 'ended'}" data-id=${verdict.id}>
+        <button aria-expanded=${verdict === selected} onClick=${() => onSelect(verdict === selected ? null : verdict.incident)}>
           <span class="badge">${verdict.verdict}${verdict.doubtful && '?'}</span><b>${nameOf(verdict.routers)}</b>
           ${verdict.congestion?.cannot_tell ? html`<span class="soft">cannot tell</span>` : isUnfounded(verdict) && html`<span class="soft">not borne out</span>`}
           <span class="soft">${timeLabel(view, verdict.from)}${inForce(verdict) ? '' : ` to ${timeLabel(view, verdict.until)}`}</span>

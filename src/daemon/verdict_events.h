@@ -1,0 +1,40 @@
+// The events that date verdicts. A verdict outlasts a restart and any number of other events, so these do too: all of
+// blame, and of other verdicts the beginning of those in force. Nothing but an answer's dates rests on them, so their
+// file is not synced, and a failure to write it is no alarm.
+#pragma once
+
+#include <deque>
+
+#include "operator/json.h"
+
+namespace tallymesh {
+
+class VerdictEvents {
+ public:
+  // With an empty path, it keeps them only in memory.
+  explicit VerdictEvents(std::filesystem::path file);
+
+  // Both pass over other events. `number` counts all events of this boot, from 1.
+  void remember(const pb::Event& event, double t, uint64_t number);
+  // It may run on a thread of its own, without a lock.
+  void write(const pb::Event& event, double t);
+  // With those of earlier boots, oldest first.
+  Json up_to(uint64_t number) const;
+
+ private:
+  struct Entry {
+    pb::Event event;
+    double t = 0;
+    uint64_t number = 0;
+  };
+  using Entries = std::deque<Entry>;
+
+  static void keep(Entries& entries, Entry entry);
+  Entries read() const;
+
+  std::filesystem::path file_;
+  Entries kept_;
+  size_t lines_to_spare_ = 0;  // until the file is written anew. For the writing thread alone
+};
+
+}  // namespace tallymesh
