@@ -146,6 +146,15 @@ def test_a_convicts_word_is_left_out_of_every_answer(mesh: SmallMesh) -> None:
     assert {"router": "x", "state": "convicted"} in answer("show", "status", *sockets)["status"]
 
 
+def test_a_convict_is_not_believed_beside_a_router_that_has_missed_its_conviction(mesh: SmallMesh) -> None:
+    cut_off(mesh, "e")
+    mesh.plant("x")
+    mesh.await_blame("convicted:x", at="ax")
+    liar = mesh.liar("x", inventing_loss("xcd"))
+    for others in ("", "e"):
+        assert "convict" in incomplete("explain", "--customer", "acme", *mesh.sockets(liar, *others))["shortfall"]
+
+
 def test_a_pardoned_router_with_its_old_key_is_not_called_convicted(tmp_path: Path) -> None:
     with Lab(scenario_file(tmp_path), tmp_path / "lab") as lab:
         lab.do({"attack": {"routers": ["b"], "action": "drop", "rate": 0.2, "customer": "acme", "cover": "none"}})

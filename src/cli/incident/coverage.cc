@@ -48,9 +48,8 @@ Coverage::Coverage(const Mesh& mesh, const Accounts& accounts, Of subject, const
     if (account.status) missing.erase(account.name);
     if (account.is_cut_off()) cut_off_.push_back(account.name);
     if (accounts.scrutiny && accounts.scrutiny->standing("convicted:" + account.name) == Standing::kProven)
-      only_convicts_.push_back(account.name);
+      heard_convicts_.push_back(account.name);
   }
-  if (only_convicts_.size() < heard_) only_convicts_.clear();
   not_heard_.assign(missing.begin(), missing.end());
   const size_t routers = size_of_mesh(accounts);
   out_of_reach_ = routers_out_of_reach(accounts);
@@ -74,7 +73,7 @@ std::string Coverage::shortfall() const {
   if (!cuts_.empty()) return "the answer is not complete: a list is cut";
   if (subject_ == Of::kMesh) return "";
   if (!silent_.empty()) return "the answer is not complete: not every router answered";
-  if (!only_convicts_.empty()) return "the answer may be false: it is only the word of a convict";
+  if (!heard_convicts_.empty()) return "the answer may be false: it rests on the word of a convict";
   if (is_empty_ && (!convicted_.empty() || !revoked_.empty() || (subject_ == Of::kEveryRouter && not_asked_ > 0)))
     return "the answer is not complete: nothing was found, but not every router was heard";
   return has_gaps_ ? "the answer is not complete: nothing was found, but not all of that time is on record" : "";
@@ -88,7 +87,8 @@ Names Coverage::caveats() const {
     all.push_back(fmt::format("the word of convicts is left out: {}", in_words(convicted_)));
   if (!revoked_.empty())
     all.push_back("left out, as a pardon has revoked the key that it runs with: " + in_words(revoked_));
-  if (!only_convicts_.empty()) all.push_back("only convicts were heard: " + in_words(only_convicts_));
+  if (!heard_convicts_.empty())
+    all.push_back("heard though convicted, as no other router asked holds that: " + in_words(heard_convicts_));
   for (const auto& [list, cut] : cuts_) {
     all.push_back(fmt::format("the list `{}` is cut: it lacks {} more{}", list, cut.left_out,
                               cut.routers.empty() ? "" : ", of " + in_words(cut.routers)));

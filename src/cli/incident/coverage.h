@@ -56,8 +56,8 @@ class Coverage {
   Names cut_off_;
   Names convicted_;
   Names revoked_;
-  Names only_convicts_;  // those heard, if all are convicted
-  Names nameless_;       // in words, the sockets that go by their paths
+  Names heard_convicts_;  // proven so, and yet not set aside
+  Names nameless_;        // in words, the sockets that go by their paths
   std::optional<Support> support_;
   std::map<std::string, Cut> cuts_;  // by list
   bool is_empty_ = false;
