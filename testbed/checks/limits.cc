@@ -143,15 +143,17 @@ void check_congested_had_cause(const Run& run, Check& check) {
 Figures figures(const Run& run) {
   const Totals totals = run.records().report.totals();
   const RunInfo& info = run.records().run;
-  Figures figures{{"honest_lossy", groundless(run, "lossy").size()},
-                  {"honest_unstable", groundless(run, "unstable").size()},
-                  {"honest_congested", congested(run).size()},
-                  {"outage_s", longest_outage(run)},
-                  {"total_loss", totals.loss()},
-                  {"control_share", ratio(totals.control_bytes, totals.data_bytes)},
-                  {"header_share", ratio(totals.header_bytes, totals.data_bytes)},
-                  {"queue_loss", ratio(totals.queue_drops, totals.packets_offered)},
-                  {"pps_per_router", ratio(totals.packets_forwarded, info.routers.size() * info.duration_s)}};
+  Figures figures{
+      {"honest_lossy", groundless(run, "lossy").size()},
+      {"honest_unstable", groundless(run, "unstable").size()},
+      {"honest_congested", congested(run).size()},
+      {"outage_s", longest_outage(run)},
+      {"total_loss", totals.loss()},
+      {"total_unoffered", ratio(totals.packets_unoffered, totals.packets_offered + totals.packets_unoffered)},
+      {"control_share", ratio(totals.control_bytes, totals.data_bytes)},
+      {"header_share", ratio(totals.header_bytes, totals.data_bytes)},
+      {"queue_loss", ratio(totals.queue_drops, totals.packets_offered)},
+      {"pps_per_router", ratio(totals.packets_forwarded, info.routers.size() * info.duration_s)}};
   add_attack_figures(run, figures);
   add_wire_figures(run, figures);
   add_stream_figures(run, figures);

@@ -76,7 +76,10 @@ void Background::skip_to(Duration now) {
 
 void Background::limit_backlog(Duration now) {
   constexpr Duration kLongestBacklog = 100ms;
-  if (now - std::exchange(last_turn_, now) > kLongestBacklog) skip_to(now - kLongestBacklog);
+  if (now - std::exchange(last_turn_, now) <= kLongestBacklog) return;
+  const double was_due_us = due_us_;
+  skip_to(now - kLongestBacklog);
+  if (due_us_ > was_due_us) unoffered_ += (due_us_ - was_due_us) / (mean_gap_us_ * burstiness_);
 }
 
 void Background::surge(CustomerId customer, double factor) {

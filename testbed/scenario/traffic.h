@@ -23,6 +23,8 @@ class Background {
   // In each turn. Of what fell due while the router was dead, paused or starved, about as much is still offered as a
   // device's queue would have held.
   void limit_backlog(Duration now);
+  // What that has passed over, at the mean rate. No router counts these packets, so no figure of loss has them.
+  uint64_t unoffered() const { return static_cast<uint64_t>(unoffered_); }
   // Makes the calls of next(now) quicker, and changes nothing.
   void expect(Duration now) const;
 
@@ -46,6 +48,7 @@ class Background {
   std::vector<size_t> sizes_;
   double mean_gap_us_ = 0;  // between candidates, of which those of bursting customers are sent
   double due_us_ = 0;
+  double unoffered_ = 0;
   Buffer packet_;
   Duration last_turn_{};
 };

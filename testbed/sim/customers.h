@@ -20,6 +20,7 @@ class Customers {
   // For the next call of send().
   void offer(Bytes packet) { offered_.emplace_back(packet.begin(), packet.end()); }
 
+  uint64_t unoffered() const { return background_.unoffered(); }
   const scenario::StreamSender& sender(size_t stream) const { return senders_.at(stream); }
   const scenario::StreamChecker& checker(size_t stream) const { return checkers_.at(stream); }
 

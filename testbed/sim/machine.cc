@@ -152,6 +152,7 @@ void Machine::begin_counting() {
 scenario::Totals Machine::totals() const {
   scenario::Totals totals = earlier_;
   if (router_) totals += scenario::Totals::of(router_->counters());
+  totals.packets_unoffered = customers_.unoffered();
   totals.cpu_s +=
       std::chrono::duration<double>(processor_.charges_everything() ? processor_.charged() : time_spent_).count();
   return totals;

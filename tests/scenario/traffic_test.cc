@@ -63,6 +63,23 @@ TEST(Background, ABurstyCustomerPeaksAtItsBurstiness) {
   EXPECT_NEAR(4 * peak / plan.offered_pps(kA), 4, 0.2);
 }
 
+TEST(Background, CountsWhatALateTurnDoesNotOffer) {
+  const Plan plan(square());
+  Background source(plan, kA);
+  size_t offered = 0;
+  const auto take_turns = [&](Duration from, Duration period) {
+    for (Duration now = from + period; now <= from + 50s; now += period) {
+      source.limit_backlog(now);
+      offered += count_until(source, now);
+    }
+  };
+  take_turns(0s, 50ms);
+  EXPECT_EQ(source.unoffered(), 0);
+  take_turns(50s, 500ms);
+  EXPECT_NEAR(source.unoffered() / plan.offered_pps(kA), 40, 2);
+  EXPECT_NEAR((offered + source.unoffered()) / plan.offered_pps(kA), 100, 3);
+}
+
 TEST(Background, ASurgeMultipliesOneCustomer) {
   const Plan plan(square());
   Background source(plan, kA);

@@ -21,6 +21,9 @@ void Customers::apply(const Cue& cue) {
   if (const auto customer = plan_.customer(cue.event.customer)) background_.surge(*customer, cue.surge_factor());
 }
 
+// A router that starts again was dead until then, and not late.
+void Customers::begin(Duration elapsed) { background_.skip_to(elapsed); }
+
 void Customers::offer_background(Daemon& daemon, Duration elapsed) {
   if (!has_background_) return;
   background_.limit_backlog(elapsed);

@@ -17,9 +17,11 @@ class Customers {
   void apply(const Cue& cue);
 
   // `elapsed` counts from the scenario's second 0.
+  void begin(Duration elapsed);
   void offer_background(Daemon& daemon, Duration elapsed);
   void offer_streams(Daemon& daemon);
   void deliver(Bytes packet) const;
+  uint64_t unoffered() const { return background_.unoffered(); }
   bool offers_anything() const { return has_background_ || !streams_.empty(); }
 
   // Of the streams that enter here, those whose route has changed since the last call.

@@ -57,7 +57,7 @@ void Node::run() {
   daemon.run();
   compromise_.flush();
   recorder_.flush();
-  if (phase_ == Phase::kPlaying) recorder_.sample(daemon.router(), clock_.now());
+  if (phase_ == Phase::kPlaying) recorder_.sample(daemon.router(), customers_.unoffered(), clock_.now());
   recorder_.write_status(daemon.router());
 }
 
@@ -146,12 +146,16 @@ void Node::submit_pardons(const Cue& cue) {
 }
 
 void Node::play(double now) {
-  if (phase_ == Phase::kWaiting) recorder_.begin_counting(daemon_->router());
+  if (phase_ == Phase::kWaiting) {
+    recorder_.begin_counting(daemon_->router());
+    if (recorder_.born() > started_at_) customers_.begin(from_seconds(recorder_.born() - started_at_));
+  }
   const Duration elapsed = from_seconds(now - started_at_);
   const Duration duration = setup_.scenario().duration;
   phase_ = elapsed < duration ? Phase::kPlaying : Phase::kOver;
   customers_.offer_background(*daemon_, std::min(elapsed, duration));
-  if (is_due(next_sample_, now, kSamplePeriod) || phase_ == Phase::kOver) recorder_.sample(daemon_->router(), now);
+  if (is_due(next_sample_, now, kSamplePeriod) || phase_ == Phase::kOver)
+    recorder_.sample(daemon_->router(), customers_.unoffered(), now);
 }
 
 void Node::tell_news(double now) {

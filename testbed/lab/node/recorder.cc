@@ -32,10 +32,11 @@ void Recorder::flush() {
 
 void Recorder::begin_counting(const Router& router) { before_ = totals_of(router, measure_process()); }
 
-void Recorder::sample(const Router& router, double now) const {
+void Recorder::sample(const Router& router, uint64_t unoffered, double now) const {
   const ProcessStatus process = measure_process();
   Sample sample{.t = now, .born = born_, .rss_mb = process.rss_bytes / kMegabyte, .totals = totals_of(router, process)};
   sample.totals -= before_;
+  sample.totals.packets_unoffered = unoffered;
   sample.totals.max_rss_mb = process.max_rss_bytes / kMegabyte;
   samples_.write_row(sample);
 }

@@ -18,8 +18,9 @@ class Recorder {
 
   // What was done before this call is left out of every sample.
   void begin_counting(const Router& router);
-  void sample(const Router& router, double now) const;
+  void sample(const Router& router, uint64_t unoffered, double now) const;
   void write_status(const Router& router) const;
+  double born() const { return born_; }
 
  private:
   scenario::RunFolder folder_;
