@@ -157,3 +157,14 @@ and sums of 169, 49, 49 and 9. The records of `AnIngressThatIsWithinItsShare` we
 | `open/home-on-another-seed` | No: its line replaces that one, and allows fewer. Its 6/700 is the original's old record, and today's is 4. Seed 251 was picked to fail, so after a redraw the search may need 600 runs, and find nothing 3% to 18% of the time |
 
 The two edits for Clang's sanitizers (7d976a90) lose nothing: `lure_test.cc` leaves out its memory limit where it always did, and `Row` drops what is sent to a router that it does not have, where it read past the end.
+
+## Failures that were looked at again
+
+| case | found |
+|---|---|
+| `AHundredStreams` | No stream starves. On 30 seeds, the streams' counts have a mean of 10.9 and a variance of 10.7, and 12 were silent for 39 s where chance predicts 11.6. The check allowed each stream one false alarm in a thousand, at any start. Above four streams they now divide that allowance. The test must hold again, and a second bounds the variance |
+| checks without a line | Two runs could break any of four checks, for no named bug. Now only "traffic keeps flowing", by a line that lays it to [starving-streams](bugs/starving-streams.md) |
+| `seed-16002324` | A stream starves on 2 of 120 seeds, as at a01601c2. On seeds 8 and 11 it begins when the `lossy` verdict moves all traffic to links of 0.12 Mbit/s |
+| random 771203116 | Two attackers advertise a link that is down. One packet is lost as the ingress leaves it, later than the check excuses. It fails on 4 of 30 seeds, and on 17 of 60 at a01601c2 |
+| random 771203218 | [waits-for-the-operator](bugs/waits-for-the-operator.md), by its alarm, but on 30 of 30 seeds, and on none of 20 at a01601c2. A router with an old disk has one correct neighbour, which has restarted with its store whole. That one seals, but does not vouch while an attacker keeps the other half of the mesh away |
+| random 771203879 | [needless-congested](bugs/needless-congested.md): an old disk beside an attacker. It holds on 30 other seeds |

@@ -68,8 +68,10 @@ class CountOfFailures {
   std::vector<double> chances_{1.0};
 };
 
-// EXPECT_TRUE(fails_no_more_often_than({.failures = 7, .seeds = 200}, [](int seed) { return loss(seed) < 0.02; }));
-testing::AssertionResult fails_no_more_often_than(const RecordedRate& rate, const auto& holds_on) {
+// EXPECT_TRUE(fails_no_more_often_than("slug", {.failures = 7, .seeds = 200}, holds_on));
+// The slug is that of the known issue to which those failures are laid.
+testing::AssertionResult fails_no_more_often_than(std::string_view bug, const RecordedRate& rate,
+                                                  const auto& holds_on) {
   std::vector<int> failed;
   for (int seed = 1; seed <= (has_sanitizers() ? 1 : kSeedsOfAMarginalTest); ++seed) {
     if (!holds_on(seed)) failed.push_back(seed);
@@ -78,7 +80,7 @@ testing::AssertionResult fails_no_more_often_than(const RecordedRate& rate, cons
   count.add(rate);
   const int allowed = count.allowance(kFalseAlarmOfARate);
   return testing::AssertionResult(std::ssize(failed) <= allowed)
-         << "it fails on seeds " << testing::PrintToString(failed) << ", and may on " << allowed;
+         << "it fails on seeds " << testing::PrintToString(failed) << ", and " << bug << " explains " << allowed;
 }
 
 }  // namespace tallymesh

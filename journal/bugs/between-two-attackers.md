@@ -26,3 +26,5 @@ Neither is kept: the first was tested only together with [shunning](congestion-e
 **Second reader.** Checked that a suspect is never the last router of the route that is kept for it, so the link after it exists. Ran the seeds above.
 
 That test is now [a count over seeds](../seeds.md), with the scenario's line in `tests/sim/expected-failures.txt`.
+
+**Tried later.** Each harm began the pause of all the egress's suspects, so that a victim could not go from one to the other: 21 of 100 seeds failed, against 27. That may be chance, and it is not kept.

@@ -32,3 +32,10 @@ At 381e6652 it took 700 s to reach seed 176, so it now tries that one first, and
 A second reader found that as strict about this bug, since the search reached the same seed. But the rounds before it no longer run, and each also checked blame, durability and agreement.
 
 Since [thin links queue differently](../thin-queues.md), only seed 338 of the first 350 shows it, and that one is tried first. The search behind it ends at 300.
+
+**Traced, on seed 61.** The victim loses half on the clean way. The attacker's resets cut each trace short, so for 36 s the egress has no suspect, and what is `unstable` is merely dear. The traffic goes back each time that the links come up, about every 7 s.
+[Two rules](home-through-the-unstable.patch) were tried: a router that is `unstable` as a whole becomes a suspect when its link fails under the traffic, and it counts as one wherever the egress has any.
+On 40 seeds, the victim was harmed after second 20 in 33 runs without them, 21 with the first, and 11 with both. But a build with both missed `calm-after-storm` on 18 seeds of 20, where the honest hub is `unstable`.
+Neither is kept. The first by itself is the lead.
+
+**The test today.** `Steering.StarvingTrafficDoesNotKeepGoingBackToAnUnstableRouterThatFailsUnderIt` shows that cause in every run, and is expected to fail. It replaces the search for a seed, and the regression file must hold on its own seed.

@@ -21,3 +21,6 @@
 The patch beside that page takes it to 1 of 6.
 
 **Later.** [To put a queue that spares nobody only in doubt](../suspicion.md) took the misses from 3 of 6 seeds to 1 of 9. It is not in the router, as `long-flows` then failed.
+
+Tried again, only for egresses with no rescued customer: 1 of 8 seeds missed, with 2.1%, where 5 of the same 8 did, with up to 6.8%. Those five were chosen for having missed.
+[A narrower form](loss-after-the-storm.patch) held `long-flows` on five seeds, together with [a change to the queue](victim-in-a-cascade.md). It has not been measured by itself, and is not in the router.

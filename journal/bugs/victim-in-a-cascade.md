@@ -19,3 +19,7 @@ A tester found with faked outputs that a run which holds, another check or anoth
 **Second reader.** With faked outputs, a figure over the ceiling, or one that is no number, fails the test. The ceiling binds only the simulator's figure, and not the one that `scripts/check-run` works out.
 
 **Perhaps the same, and not traced:** in `bench/growth.py`'s runs with one dropper at 010bce74, [the victim got under half](../flat-cost.md#3200-routers-against-640) for 5 s at 640 routers and 10 s at 3,200, where it still lost 42% at the end.
+
+**Why `long-flows` misses,** traced on seed 19. The victim needs a sixth of the link from fr to ch, and is owed a third. But the rescued count as short of that only in a queue of over 32 KiB, and CoDel drops from this one at 15 to 31 kB.
+[Without that condition](victim-in-a-cascade-short-queue.patch), the victim lost 12 packets after second 20 on five seeds, where it lost 286. It is not in the router: `AConvictedHog.CostsNoStreamItsShare` then lost 2.4%, where 0.5% is allowed.
+That was not traced, and both builds had changes to steering too.

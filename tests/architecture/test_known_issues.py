@@ -33,3 +33,17 @@ def test_each_page_gives_its_class_and_no_open_bug_is_called_fixed():
     states = {bug: re.search(r"\*\*State:\*\* ([^.\n]*)", text)[1] for bug, text in PAGES.items()}
     assert {bug: state for bug, state in states.items() if state not in OPEN_STATES | {"fixed"}} == {}
     assert {bug for bug in marked() if states[bug] == "fixed"} == set()
+
+
+def test_every_count_that_tolerates_failures_names_a_known_issue() -> None:
+    counts = 0
+    for path in (ROOT / "tests").glob("*/**/*.cc"):
+        for bug in re.findall(r'fails_no_more_often_than\(\s*"?([\w-]*)', path.read_text()):
+            counts += 1
+            assert "**Known issue:**" in PAGES.get(bug, ""), path
+    for path in (ROOT / "tests").glob("*/**/*.py"):
+        for function in path.read_text().split("\ndef "):
+            if re.search(r"\ballowance\(", function):
+                counts += 1
+                assert re.search(r'known_bug\(\s*"', function), path
+    assert counts > 0

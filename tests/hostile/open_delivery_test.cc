@@ -217,7 +217,8 @@ double mean_of(const std::map<int, double>& losses) {
 
 TEST(AnIngressThatIsWithinItsShare, LosesNothingToSurgesThatAreClaimed) {
   std::map<int, double> control = control_losses(300);
-  ASSERT_TRUE(fails_no_more_often_than({.failures = 3, .seeds = 100}, [&](int seed) { return control[seed] < 0.02; }));
+  ASSERT_TRUE(fails_no_more_often_than("false-victims", {.failures = 3, .seeds = 100},
+                                       [&](int seed) { return control[seed] < 0.02; }));
   ASSERT_LT(mean_of(control), 0.01);  // recorded as 0.13%, with a standard deviation of 0.5% for one seed
   const double loss = loss_at_a_beside({"b", "c", "d", "x"}, 1, 300);
   known_bug("false-victims", [&] { EXPECT_LT(loss, 0.02); });
@@ -227,7 +228,8 @@ TEST(AnIngressThatIsWithinItsShare, LosesNothingToJunkThatIsCalledProtected) {
   // The control itself loses 2% on 84 seeds of 100, so a count at that limit would let any loss pass.
   std::map<int, double> control = control_losses(100);
   ASSERT_LT(mean_of(control), 0.07);  // recorded as 4.3%, with a standard deviation of 2.5% for one seed
-  ASSERT_TRUE(fails_no_more_often_than({.failures = 40, .seeds = 100}, [&](int seed) { return control[seed] < 0.04; }));
+  ASSERT_TRUE(fails_no_more_often_than("false-victims", {.failures = 40, .seeds = 100},
+                                       [&](int seed) { return control[seed] < 0.04; }));
   constexpr auto kJunk = "{at_s: 5, attack: {routers: [x], action: none, also: [greed]}}";
   double loss = 0;
   for (int seed = 1; seed <= kSeedsOfAMarginalTest && loss < 0.02; ++seed)

@@ -9,27 +9,41 @@ namespace {
 
 constexpr std::string_view kSimTests = TALLYMESH_SOURCE_DIR "/tests/sim/";
 
-std::vector<ExpectedFailure> read_expected_failures() {
+struct Record {
+  std::vector<ExpectedFailure> lines;
+  std::set<std::string, std::less<>> stray_checks;
+};
+
+Record read_record() {
+  const std::regex stray(R"(any +\S+ +(.+))");
   const std::regex format(R"((\S+) +(\S+) +(\d+)/(\d+) +(fails|holds) +(.+))");
   std::ifstream file(std::string(kSimTests) + "expected-failures.txt");
   if (!file) throw std::runtime_error("cannot read expected-failures.txt");
-  std::vector<ExpectedFailure> lines;
+  Record record;
   for (std::string text; std::getline(file, text);) {
     if (text.empty() || text.starts_with('#')) continue;
     std::smatch word;
+    if (std::regex_match(text, word, stray)) {
+      record.stray_checks.insert(word[1]);
+      continue;
+    }
     if (!std::regex_match(text, word, format))
       throw std::runtime_error("expected-failures.txt: not SCENARIO BUG FAILURES/SEEDS fails|holds CHECK: " + text);
-    lines.push_back({word[1], word[2], {std::stoi(word[3]), std::stoi(word[4]), word[5] == "fails"}, word[6]});
+    record.lines.push_back({word[1], word[2], {std::stoi(word[3]), std::stoi(word[4]), word[5] == "fails"}, word[6]});
   }
-  return lines;
+  return record;
+}
+
+const Record& record() {
+  static const Record read = read_record();
+  return read;
 }
 
 }  // namespace
 
-const std::vector<ExpectedFailure>& expected_failures() {
-  static const std::vector<ExpectedFailure> lines = read_expected_failures();
-  return lines;
-}
+bool may_stray(std::string_view check) { return record().stray_checks.contains(check); }
+
+const std::vector<ExpectedFailure>& expected_failures() { return record().lines; }
 
 std::vector<ExpectedFailure> expected_failures_where(std::string ExpectedFailure::*field, std::string_view value) {
   std::vector<ExpectedFailure> lines = expected_failures();

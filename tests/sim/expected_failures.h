@@ -14,7 +14,9 @@ struct ExpectedFailure {
   std::string check;  // the one that it breaks
 };
 
-// Throws if a line is malformed.
+// Whether a line says that a known bug now and then breaks this check in any listed scenario.
+bool may_stray(std::string_view check);
+// The other lines. Throws if one is malformed.
 const std::vector<ExpectedFailure>& expected_failures();
 std::vector<ExpectedFailure> expected_failures_where(std::string ExpectedFailure::*field, std::string_view value);
 // Each once, in order.

@@ -2,9 +2,8 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
-#include "known_bug.h"
-#include "recorded_rate.h"
 #include "sim/fuzz.h"
+#include "sim/simulation.h"
 
 namespace tallymesh::sim {
 namespace {
@@ -12,11 +11,9 @@ namespace {
 using testing::IsEmpty;
 
 // From a, or from x, over the hub's one link to c.
-std::vector<std::string> violations(double mbps, const std::string& streams, const std::string& events = "",
-                                    int seed = 1) {
+scenario::Scenario one_link(double mbps, const std::string& streams, const std::string& events = "") {
   constexpr std::string_view kText = R"(
 name: one-link
-seed: {}
 duration_s: 60
 topology:
   routers: [{{name: a}}, {{name: x}}, {{name: hub}}, {{name: c}}]
@@ -28,20 +25,36 @@ protocol: {{k: 1, max_compromised: 1}}
 traffic: {{pps_per_router: 0, streams: [{}]}}
 events: [{}]
 )";
-  return try_scenario(scenario::parse_scenario(fmt::format(kText, seed, mbps, streams, events))).violations;
+  return scenario::parse_scenario(fmt::format(kText, mbps, streams, events));
 }
 
-// The link carries fewer than 80 of their packets in four seconds. A check that asked for that would fail on every
-// seed. On a third of them a stream does starve: see journal/bugs/starving-streams.md.
-TEST(AHundredStreams, AreNotEachOwedAPacketInEveryFourSecondsOfALinkThatCarriesFewer) {
+std::vector<std::string> violations(double mbps, const std::string& streams, const std::string& events = "") {
+  return try_scenario(one_link(mbps, streams, events)).violations;
+}
+
+std::string hundred_streams() {
   std::string streams;
   for (int i = 0; i < 100; ++i) streams += fmt::format("{{name: s{}, from: a, to: c, pps: 20, size: 1000}}, ", i);
-  EXPECT_TRUE(fails_no_more_often_than({.failures = 29, .seeds = 80}, [&](int seed) {
-    const std::vector<std::string> found = violations(0.16, streams, "", seed);
-    EXPECT_THAT(found, testing::Each(testing::StartsWith("traffic keeps flowing"))) << "seed " << seed;
-    if (!found.empty()) known_bug("starving-streams", [&] { EXPECT_THAT(found, IsEmpty()) << "seed " << seed; });
-    return found.empty();
-  }));
+  return streams;
+}
+
+// The link carries fewer than 80 of their packets in four seconds.
+TEST(AHundredStreams, AreNotEachOwedAPacketInEveryFourSecondsOfALinkThatCarriesFewer) {
+  EXPECT_THAT(violations(0.16, hundred_streams()), IsEmpty());
+}
+
+// Then their counts are Poisson's, whose variance is its mean. Chance passes this bound once in 80,000 runs.
+TEST(AHundredStreams, HaveTheSameChanceForEachPacket) {
+  std::map<std::string, double> delivered;
+  const scenario::Records records = Simulation(one_link(0.16, hundred_streams())).finish();
+  for (const scenario::StreamRow& row : records.streams) delivered[row.stream] += static_cast<double>(row.delivered);
+  ASSERT_EQ(delivered.size(), 100);
+  double mean = 0;
+  double variance = 0;
+  for (const auto& [stream, count] : delivered) mean += count / 100;
+  for (const auto& [stream, count] : delivered) variance += (count - mean) * (count - mean) / 99;
+  EXPECT_GT(mean, 10);  // of the 12 that the link could carry without headers and reports
+  EXPECT_LT(variance, 1.72 * mean);
 }
 
 // The hub sees the same in both, and the stream gets 41% in both.

@@ -75,8 +75,8 @@ TEST(AFlowWhoseTransitRouterCrashes, ReturnsInAboutHalfASecondThoughEveryLinkOfT
   for (int seed = 1; seed <= (has_sanitizers() ? kSeeds / 3 : kSeeds); ++seed)
     silences.push_back(longest_silence_on_a_full_detour(seed));
   EXPECT_LT(std::ranges::count_if(silences, [](Duration silence) { return silence >= 500ms; }), kSeeds / 2);
-  EXPECT_TRUE(
-      fails_no_more_often_than({.failures = 1, .seeds = 100}, [&](int seed) { return silences[seed - 1] < 700ms; }));
+  EXPECT_TRUE(fails_no_more_often_than("silence-on-a-full-detour", {.failures = 1, .seeds = 100},
+                                       [&](int seed) { return silences[seed - 1] < 700ms; }));
   if (const Duration longest = std::ranges::max(silences); longest >= 700ms)
     known_bug("silence-on-a-full-detour", [&] { EXPECT_LT(longest, 700ms); });
 }

@@ -17,7 +17,7 @@ namespace {
 constexpr double kFalseAlarmOfACheck = 1e-3;
 constexpr double kFalseAlarmOfABug = 2e-4;
 
-// Of all the runs on further seeds, so many may break a check that is not listed for their scenario.
+// Of all the runs on further seeds, so many may break a check that is listed only for any scenario.
 constexpr size_t kMostStrayFailures = 2;
 
 constexpr int kSeedsInACase = 5;
@@ -115,8 +115,8 @@ bool has_ceased_to_hold(const std::string& name, const std::string& check) {
   return true;
 }
 
-// Fails at once for what no count excuses: any run's blame, durability or agreement, and the own seed's checks that are
-// not listed or have ceased to hold.
+// Fails at once for what no count excuses: a check that no line lays to a known bug, and the own seed's checks that are
+// not listed for its scenario or have ceased to hold.
 std::set<std::string> checks_broken_by(const scenario::Scenario& run, const std::string& name) {
   const bool is_own_seed = run.seed == scenario_named(name).seed;
   std::set<std::string> checks;
@@ -125,8 +125,9 @@ std::set<std::string> checks_broken_by(const scenario::Scenario& run, const std:
     const std::string text = fmt::format("{} --seed {}: {}", name, run.seed, violation);
     std::cout << text << '\n';
     if (!checks.insert(check).second) continue;
-    if (!may_be_broken(check) || (is_own_seed && (!is_listed(name, check) || has_ceased_to_hold(name, check))))
-      ADD_FAILURE() << "FAIL " << text;
+    const bool is_excused =
+        is_listed(name, check) ? !is_own_seed || !has_ceased_to_hold(name, check) : !is_own_seed && may_stray(check);
+    if (!may_be_broken(check) || !is_excused) ADD_FAILURE() << "FAIL " << text;
   }
   return checks;
 }
@@ -176,19 +177,12 @@ std::string violation_in(const Trial& trial, const ExpectedFailure& line, int ro
   return found;
 }
 
-// A seed to try first, where the search takes minutes. One that no longer shows the bug costs only that time again.
-const std::map<std::string, uint64_t> kLastSeenOn = {{"open/home-on-another-seed", 61}};
-
 // Empty if the check holds so often that chance does not explain it. Each round tries another seed, and the own seed
 // with other random streams: a bug that needs the traffic of that seed shows far more often so.
 std::string first_violation(const ExpectedFailure& line) {
   const scenario::Scenario own = scenario_named(line.scenario);
   scenario::Scenario other = own;
   std::string found;
-  if (const auto last = kLastSeenOn.find(line.scenario); last != kLastSeenOn.end()) {
-    other.seed = last->second;
-    found = violation_in(try_scenario(other), line, 0);
-  }
   for (int round = 0; found.empty() && round < kMostRoundsToShowABug; ++round) {
     if (line.rate.chance_of(0, round) <= kFalseAlarmOfABug) break;
     if (line.rate.own_seed_fails) found = violation_in(try_scenario(own, false, round), line, round);
@@ -251,9 +245,9 @@ TEST(AnAllowance, IsWiderForAShortRecordAndNarrowerForASum) {
 
 TEST(AnAllowance, LetsARareFailurePassAndNotACommonOne) {
   const RecordedRate rare{.failures = 10, .seeds = 200};
-  EXPECT_TRUE(fails_no_more_often_than(rare, [](int seed) { return seed != 1; }));
+  EXPECT_TRUE(fails_no_more_often_than("starving-streams", rare, [](int seed) { return seed != 1; }));
   if (has_sanitizers()) return;
-  EXPECT_FALSE(fails_no_more_often_than(rare, [](int seed) { return seed % 2 == 0; }));
+  EXPECT_FALSE(fails_no_more_often_than("starving-streams", rare, [](int seed) { return seed % 2 == 0; }));
 }
 
 }  // namespace

@@ -20,7 +20,6 @@ from record import Record, covered, kind, named
 F = 2  # the rig's max_compromised
 PEAK_PPS = 20_000  # the brief
 FAILOVER_S = 0.075
-CLIENTS_TICK_S = 0.01  # a client sends and reads this often, so it sees a gap as longer by up to that
 WITHIN = 0.01  # of a customer's packets: the error of an ingress's count, and what a small customer may lose
 REORDERED = 0.005
 SHARE = 0.4  # of a link, for each of two ingresses that want more than half
@@ -322,7 +321,7 @@ def failover_is_quick(r: Record) -> Cases:
             receipts = GOT.iter_unpack((r.folder / f"{stream.ends[1]}.got").read_bytes())
             times = [since, *(t for t, index, _, _ in receipts if index == number and since <= t <= until), until]
             gap = max(later - t for t, later in zip(times, times[1:]))
-            yield gap <= FAILOVER_S + CLIENTS_TICK_S, f"{stream.name} got nothing for {gap:.3f} s after {r.when(since)}"
+            yield gap <= FAILOVER_S, f"{stream.name} got nothing for {gap:.3f} s after {r.when(since)}"
 
 
 @further
