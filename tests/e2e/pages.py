@@ -60,7 +60,8 @@ def convict_b(page: Page, lab: Lab) -> None:
 
 def open_report(page: Page, folder: Path, **keys: Any) -> Path:
     # So short a run cannot show that harm has ended for good, which is status 1.
-    run = tally("sim", "run", scenario_file(folder, **{"traffic": ONLY_ACME, **keys}), "--out", folder / "run", check=False)
+    scenario = scenario_file(folder, **{"traffic": ONLY_ACME, **keys})
+    run = tally("sim", "run", scenario, "--out", folder / "run", check=False)
     assert run.returncode in (0, 1), run.stderr
     page.open((folder / "run/report.html").as_uri())
     return folder / "run"

@@ -19,7 +19,8 @@ def test_the_timeline_says_how_many_faults_it_lacks(page: Page, tmp_path: Path) 
 def test_a_page_with_more_verdicts_than_it_lists_says_so_and_draws_them(page: Page, tmp_path: Path) -> None:
     run = open_report(page, tmp_path)
     subjects = [["a", "b"]] * 209 + [["e", "d"]]
-    verdicts = [{"id": f"unstable:{n}", "verdict": "unstable", "routers": ends, "epoch": n} for n, ends in enumerate(subjects)]
+    verdicts = [{"id": f"unstable:{n}", "verdict": "unstable", "routers": ends, "epoch": n}
+                for n, ends in enumerate(subjects)]
     for file in run.glob("routers/*/status.json"):
         file.write_text(json.dumps(json.loads(file.read_text()) | {"exclusions": verdicts}))
     tally("report", run)
@@ -51,7 +52,8 @@ def test_the_search_finds_the_last_of_many_prefixes_also_in_a_new_certificate(pa
             wait_until(lambda: page.text("#loads h2") == "Links of b")
 
 
-def test_a_router_that_was_silent_when_the_page_started_is_heard_later(page: Page, lab: Lab, monkeypatch: pytest.MonkeyPatch) -> None:
+def test_a_router_that_was_silent_when_the_page_started_is_heard_later(
+        page: Page, lab: Lab, monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.setenv("TALLY_KEYS", str(lab.folder))
     monkeypatch.chdir(lab.folder / "routers")
     with watching(page, *(f"--socket={name}/control.sock" for name in ["../late", *"bcdef"])):
@@ -78,7 +80,8 @@ def test_a_page_whose_server_has_died_or_hangs_does_not_go_on_as_if_live(page: P
 def test_a_mesh_that_is_cut_in_two_is_not_green(page: Page, lab: Lab, part: str) -> None:
     with watching(page, "--lab", lab.folder):
         lab.do({"partition": list(part)})
-        wait_until(lambda: page.text("h1.down") == "The mesh is split" and f"joins {len(part)} of" in page.text(".warning"))
+        wait_until(lambda: page.text("h1.down") == "The mesh is split"
+                   and f"joins {len(part)} of" in page.text(".warning"))
         page.keep("split-" + part)
 
 
@@ -95,7 +98,8 @@ def test_a_router_is_drawn_as_down_at_the_time_of_a_past_crash(page: Page, lab: 
             then = (longest["from"] + longest["until"]) / 2
             share = (then - view["start"]) / (view["end"] - view["start"])
             at = f"e.getBoundingClientRect().left + {share} * e.getBoundingClientRect().width"
-            page.each(".time .overlay", f"e.dispatchEvent(new MouseEvent('mousemove', {{bubbles: true, clientX: {at}}}))")
+            move = f"new MouseEvent('mousemove', {{bubbles: true, clientX: {at}}})"
+            page.each(".time .overlay", f"e.dispatchEvent({move})")
             return bool(page.names(".node.down") == ["f"])
 
         wait_until(was_down)

@@ -43,13 +43,15 @@ def test_a_router_that_is_convicted_twice_has_two_incidents(page: Page, tmp_path
     second, first = convictions_in(answer)
     assert {harm["customer"] for harm in first["harm"]} == {"acme"}
     assert {harm["customer"] for harm in second["harm"]} == {second_victim}
-    assert max(harm["last_at"] for harm in first["harm"]) < first["until"] < min(harm["first_at"] for harm in second["harm"])
+    assert max(harm["last_at"] for harm in first["harm"]) < first["until"]
+    assert first["until"] < min(harm["first_at"] for harm in second["harm"])
     assert second["check"] and first["check"] != second["check"]
     accusations = [one for one in answer["verdicts"] if one["verdict"] == "accused"]
     assert accusations and all(one["until"] - one["from"] < 8 for one in accusations)
 
 
-def test_the_open_page_follows_plain_routers_through_a_pardon_a_second_conviction_and_restarts(page: Page, mesh: SmallMesh) -> None:
+def test_the_open_page_follows_plain_routers_through_a_pardon_a_second_conviction_and_restarts(
+        page: Page, mesh: SmallMesh) -> None:
     def dates() -> list[Any]:
         """Once all are heard, and `tally explain` gives the same."""
         seen: list[Any] = []
@@ -57,7 +59,8 @@ def test_the_open_page_follows_plain_routers_through_a_pardon_a_second_convictio
         def agree() -> bool:
             told = tally("explain", "--json", *mesh.sockets(*"abcdey"), check=False).stdout
             answers = [view_of(page), json.loads(told or '{"witnesses": 0}')]
-            seen[:] = [[(one["from"], one["until"]) for one in convictions_in(answer)] for answer in answers if answer["witnesses"] == 6]
+            seen[:] = [[(one["from"], one["until"]) for one in convictions_in(answer)]
+                       for answer in answers if answer["witnesses"] == 6]
             return len(seen) == 2 and seen[0] == seen[1]
 
         wait_until(agree)
@@ -114,7 +117,8 @@ class TestAMeshThatIsRestarted:
 
         def note_date(when: str) -> bool:
             view = view_of(page)
-            seen[when] = [verdict["from"] for verdict in convictions_in(view) if verdict["holders"] == view["witnesses"] == 5]
+            seen[when] = [verdict["from"] for verdict in convictions_in(view)
+                          if verdict["holders"] == view["witnesses"] == 5]
             return bool(seen[when])
 
         with small_lab(tmp_path_factory.mktemp("restarted")) as lab:
