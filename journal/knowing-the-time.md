@@ -21,4 +21,4 @@ These were weighed, and not chosen:
 A step of the mesh closes every link once, and so loses traffic for a moment. A mesh that steps back seals nothing while it passes seconds that it has sealed already.
 A time server that is wrong at most hosts now moves the mesh within 30 s, where it took 200 s for each second: no input tells it from a server that has just been put right.
 
-**Since then** errors of up to 45 s are slewed away again: see [step-loses-packets](bugs/step-loses-packets.md).
+**Since then** the step closes no link and loses nothing: see [packet time](packet-time.md).

@@ -1,11 +1,14 @@
 # few-know-the-time: at most f routers that know the time follow a larger group that guesses
 
-**State:** impossible.
-**Known issue:** While at most `f` running routers know the time, they follow a larger group that has booted with one wrong clock and no NTP, and so do routers that start later, until 30 s after more than `f` hosts have NTP.
+**State:** partly fixed; the rest is impossible.
+**Known issue:** While at most `f` running routers know the time, they follow a larger group that has booted with one wrong clock and no NTP, unless that clock lies before the group's first seals. Nothing is then sealed until `tally resume`, or 30 s after more than `f` hosts have NTP.
 
 **How it showed.** It was known when [the vote](../knowing-the-time.md) was designed.
 
-**Why it stays.** Routers that have just booted, with right clocks that NTP has yet to confirm, see the same from `f` liars as routers with wrong clocks see from `f` correct ones. They follow in both cases or in neither.
+**Fix.** The argument below needs guessers that may be right. A router whose clock shows a time over 20 s before its own first seal, such as the year 2000, knows that it is not, and advertises that.
+A partition in which most say so, and none knows the time, follows even one router that does. A liar can then only replace one false time with another.
+
+**Why the rest stays.** Routers that have just booted, with right clocks that NTP has yet to confirm, see the same from `f` liars as routers with wrong clocks see from `f` correct ones. They follow in both cases or in neither.
 If they follow, liars can set the mesh's time after each power cut. If neither side moves, the links between them stay down, which breaks promise 5. So the few give way, and those with a synchronised host raise an alarm.
 
-**Test.** `TheOnlyRouterThatKnowsTheTime.IsNotMovedByThoseThatGuess` is expected to fail.
+**Test.** `TheOnlyRouterThatKnowsTheTime.IsNotMovedByThoseThatGuess` is expected to fail. `SetsAnyNumberRightWhoseDisksRefuteTheirClocks` has the part that is fixed.

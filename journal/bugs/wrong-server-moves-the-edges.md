@@ -1,12 +1,14 @@
 # wrong-server-moves-the-edges: a core that reboots with a wrong time server takes its edges along
 
-**State:** not reached.
-**Known issue:** Routers that reboot with a wrong time server move the synchronised routers that only they join, even a majority, for up to 30 s, in which all seal by that time and may ignore standing orders.
+**State:** fixed.
 
 **How it showed.** A tester repeated [rebooted-core-moves-the-mesh](rebooted-core-moves-the-mesh.md) with three core hosts that were 2 h ahead, and called themselves synchronised. The six edges followed, and left an `avoid` of an hour aside.
 
-**Cause.** The core knows the time three times over, and each edge once. An edge cannot see which time the other edges keep.
+**Cause.** The core knew the time three times over, and each edge once. An edge could not see which time the other edges kept.
 
-**What limits it.** The edges raise the alarm, and their hosts [take the mesh back](two-time-servers-tug.md).
+**Fix.** A router whose host is synchronised advertises a neighbour that keeps another time, and by how much. All that dissent alike from one partition count together in the vote, on both sides, if they are more than `f`.
+So the edges stay, and the core steps. A core that has more synchronised hosts than its edges still wins: nothing shows which server is right.
 
-**Test.** `ACoreThatRebootsWithAWrongTimeServer.DoesNotMoveItsEdges` is expected to fail. It asserts the return.
+**Test.** `ACoreThatRebootsWithAWrongTimeServer.DoesNotMoveItsEdges`.
+
+**Cost.** Two advertisements by each synchronised neighbour of a running router with a wrong clock, at most every 4 s.

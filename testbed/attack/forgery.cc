@@ -7,7 +7,7 @@ namespace tallymesh::attack {
 std::string invent_stamp(Scene& scene, const Route& route) {
   Buffer stamp;
   wire::Stamp::put(stamp, route, wire::run_id(scene.dice(), wire::Class::kOrdinary), 0,
-                   wire::stamp_time(scene.router.mesh_time()));
+                   wire::stamp_time(scene.router.packet_time()));
   return std::string(as_text(stamp));
 }
 
@@ -46,7 +46,7 @@ pb::Summary blank_opening(Scene& scene, const Route& segment) {
     summary.add_route(number(router));
     summary.add_generations(scene.certificate_of(router).value_or(pb::Certificate()).generation());
   }
-  summary.set_first(tally::interval_of(scene.router.mesh_time() - limits::kSummaryDelay - limits::kLifetime) - 1);
+  summary.set_first(tally::interval_of(scene.router.packet_time() - limits::kSummaryDelay - limits::kLifetime) - 1);
   summary.set_intervals(1);
   return summary;
 }

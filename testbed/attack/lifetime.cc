@@ -19,7 +19,7 @@ constexpr std::array<size_t, 6> kOddPayloads{0, 1, 1, 16, 17, 900};
 
 // Now, about to expire either way, just late, nearly expired, and on either side of an interval's start.
 std::array<MeshTime, 6> odd_times(Scene& scene) {
-  const MeshTime now = scene.router.mesh_time();
+  const MeshTime now = scene.router.packet_time();
   const MeshTime about_now = now + (static_cast<int>(scene.dice.below(2 * kJitterMs + 1)) - kJitterMs) * 1ms;
   const MeshTime boundary = tally::start_of(tally::interval_of(now + limits::kLifetime));
   return {about_now,

@@ -18,7 +18,7 @@ constexpr tally::Interval kVoidedIntervals = 2;
 
 bool Erase::on_transit(Scene& scene, const wire::Packet& packet, Hop hop) {
   if (!hop_ && scene.is_victims(attack_, packet)) hop_ = hop;
-  now_ = scene.router.mesh_time();
+  now_ = scene.router.packet_time();
   return true;
 }
 
@@ -57,7 +57,7 @@ void Erase::plan_after(tally::Span summarised) {
 }
 
 void Erase::on_poll(Scene& scene) {
-  if (!hop_ || !reset_at_ || scene.router.mesh_time() < *reset_at_) return;
+  if (!hop_ || !reset_at_ || scene.router.packet_time() < *reset_at_) return;
   scene.router.reset_link(++resets_ % 2 == 1 ? hop_->upstream : hop_->downstream);
   harmed_.end = tally::interval_of(*reset_at_) + kVoidedIntervals;
   rested_ = harmed_.end + static_cast<tally::Interval>(attack_.effort);

@@ -20,7 +20,7 @@ pb::Control padded_summary(Scene& scene, const Route& segment, bool is_answer) {
     says.add_route(number(router));
     says.add_generations(1);
   }
-  says.set_first(tally::interval_of(scene.router.mesh_time() - 2s) - 1);
+  says.set_first(tally::interval_of(scene.router.packet_time() - 2s) - 1);
   says.set_intervals(1);
   if (is_answer) says.set_after("x");
   says.mutable_sent()->mutable_sums()->Resize(kPadding, 1);

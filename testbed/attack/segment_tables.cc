@@ -15,7 +15,7 @@ void Crowd::on_poll(Scene& scene) {
   if (ways_.empty()) choose_ways(scene);
   for (const RouterId neighbor : kept_down_) scene.router.reset_link(neighbor);
   const double elapsed = stopwatch_.lap(scene.now);
-  if (tally::interval_of(scene.router.mesh_time()) % kIntervalsInARound != 0) return;
+  if (tally::interval_of(scene.router.packet_time()) % kIntervalsInARound != 0) return;
   owed_ += elapsed * attack_.effort * static_cast<double>(ways_.size()) / seconds(limits::kSummaryInterval);
   const auto count = static_cast<uint32_t>(owed_);
   for (const RouterId end : attack_.victims) {
@@ -55,7 +55,7 @@ void Wander::send_on_a_new_route(Scene& scene) {
   if (!key) return;
   Buffer frame;
   wire::Stamp::put(frame, route, wire::run_id(++runs_, wire::Class::kOrdinary), 0,
-                   wire::stamp_time(scene.router.mesh_time() + kHeadStart));
+                   wire::stamp_time(scene.router.packet_time() + kHeadStart));
   scene.seal(*key, frame, Buffer(1));
   scene.router.send_frame(route[1], frame);
 }

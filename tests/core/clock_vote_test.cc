@@ -72,7 +72,7 @@ TEST(ClockVote, OfTwoEqualIslandsOnlyTheOneBehindMoves) {
 }
 
 TEST(ClockVote, FLiarsCannotMoveARouterThatHasOneCorrectNeighbour) {
-  for (const Island third : {kMesh, alone(7), kSite}) {
+  for (const Island& third : {kMesh, alone(7), kSite}) {
     std::vector votes{running(0s, kMesh), running(1h, kMesh), running(1h, kMesh), running(1h, third)};
     EXPECT_FALSE(claim_on({kMesh, true, 3}, votes));
     EXPECT_EQ(claim_on({kMesh, true, 2}, votes), Claim::kMajority);

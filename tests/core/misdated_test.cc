@@ -2,7 +2,6 @@
 #include <gmock/gmock.h>
 
 #include "core/keeper.h"
-#include "known_bug.h"
 
 namespace tallymesh::verdict {
 namespace {
@@ -209,7 +208,7 @@ TEST(AnothersVerdictWithoutBlame, IsInEverySealWhileTheClockComesRoundToItsDateA
   keeper.step_clock(-50s);
   std::set<std::string> seals;
   for (int round = 0; round < 7; ++round) seals.merge(next_seals(keeper));
-  known_bug("verdict-missing-from-seals", [&] { EXPECT_EQ(seals, what_it_excludes(keeper)); });
+  EXPECT_EQ(seals, what_it_excludes(keeper));
 }
 
 TEST(AnothersVerdictWithoutBlame, StopsNoSealByADateThatTheMeshHasNeverSeen) {

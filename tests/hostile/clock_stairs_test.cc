@@ -55,25 +55,13 @@ events: [{}{{at_s: 5, crash: [{}], for_s: 0.1}}])",
   return Outcome(sim::Simulation(map.scenario(1, rest), {.has_wrong_time_servers = true}).finish()).loss_since(130);
 }
 
-TEST(AMeshThatStepsToItsHostsTime, LosesNoPacket) {
-  Sketch map;
-  map.line({"a", "b", "c", "d"}, "cost: 1, delay_ms: 20");
-  const scenario::Scenario scenario = map.scenario(1, R"(
-duration_s: 60
-protocol: {k: 1, max_compromised: 1}
-traffic: {pps_per_router: 0, streams: [{name: across, from: a, to: d, pps: 100}]}
-events: [{at_s: 10, clock_step: {routers: [a, b, c, d], by_ms: 3600000}}])");
-  const double loss = Outcome(sim::Simulation(scenario, {.has_wrong_time_servers = true}).finish()).loss_since(14);
-  known_bug("step-loses-packets", [&] { EXPECT_EQ(loss, 0); });
+TEST(ALongLineWithAWrongTimeServer, DeliversIfThatIsFarOff) {
+  for (const int error_ms : {18'000, 180'000}) EXPECT_LT(loss_with_a_server_ahead_by(error_ms), 0.02);
 }
 
-TEST(ALongLineWithAWrongTimeServer, DeliversIfThatIsFarOff) { EXPECT_LT(loss_with_a_server_ahead_by(180'000), 0.02); }
-
 TEST(ALongLineWithAWrongTimeServer, DeliversIfThatHasDriftedAway) {
-  for (const int error_ms : {3700, 18'000}) {
-    const double loss = loss_with_a_server_ahead_by(error_ms);
-    known_bug("wrong-server-builds-stairs", [&] { EXPECT_LT(loss, 0.02); });
-  }
+  const double loss = loss_with_a_server_ahead_by(3700);
+  known_bug("wrong-server-builds-stairs", [&] { EXPECT_LT(loss, 0.02); });
 }
 
 }  // namespace

@@ -111,7 +111,7 @@ constexpr std::string_view kStepped = "its clock was stepped";
 
 TEST(HostsWhoseTimeServersDiffer, MoveTheMeshOnceIfMostAgreeWhereverTheRestAre) {
   for (const char* most : {"abcdez", "abcde", "pqrab", "pcdez"}) {
-    NineClocks mesh({NineClocks::shift(most, 10, 110)}, {.has_wrong_time_servers = true});
+    NineClocks mesh({NineClocks::shift(most, 10, 10)}, {.has_wrong_time_servers = true});
     for (Duration until = 45s; until < 120s; until += 1s) {
       mesh.run.run_until(until);
       ASSERT_EQ(mesh.on_time(), "") << most;
@@ -120,24 +120,65 @@ TEST(HostsWhoseTimeServersDiffer, MoveTheMeshOnceIfMostAgreeWhereverTheRestAre) 
   }
 }
 
-TEST(HostsThatAreAllSetByAFewSeconds, StepNoRunningRouter) {
-  for (const int error_s : {-10, 10}) {
-    NineClocks mesh({NineClocks::shift("pqrabcdez", 10, error_s)}, {.has_wrong_time_servers = true});
-    mesh.run.run_until(78s);
-    EXPECT_EQ(mesh.routers_that_said(kStepped), "") << error_s;
+class AMeshThatStepsToItsHostsTime : public testing::TestWithParam<int> {
+ protected:
+  // The host of d keeps the old time.
+  sim::Simulation& start(const std::string& more_events = "") {
+    Sketch map;
+    map.line({"a", "b", "c", "d"}, "cost: 1, delay_ms: 20").line({"a", "e", "d"}, "cost: 9, delay_ms: 20");
+    scenario::Scenario scenario = map.scenario(1, R"(
+duration_s: 100
+protocol: {k: 1, max_compromised: 1}
+traffic: {pps_per_router: 0, streams: [{name: acme, from: a, to: d, pps: 100}]}
+events: [{at_s: 10, clock_step: {routers: [a, b, c, e], by_ms: 1}}, )" +
+                                                      more_events + "]");
+    std::ranges::find(scenario.events, scenario::Event::Kind::kClockStep, &scenario::Event::kind)->step =
+        GetParam() * 1s;
+    return run_.emplace(scenario, sim::Options{.has_wrong_time_servers = true});
   }
+
+ private:
+  std::optional<sim::Simulation> run_;
+};
+
+TEST_P(AMeshThatStepsToItsHostsTime, LosesNoPacket) {
+  sim::Simulation& run = start();
+  const auto time = [&] { return run.router("d")->status(Router::Detail::kBrief).mesh_time(); };
+  const double began = time();
+  run.run_until(70s);
+  EXPECT_NEAR(time() - began, 70 + GetParam(), 1);
+  const Outcome outcome(run.finish());
+  EXPECT_EQ(outcome.loss_since(0), 0);
+  EXPECT_EQ(outcome.events("link_down").size(), 0);
+  EXPECT_THAT(outcome.verdicts(), testing::IsEmpty());
 }
 
+TEST_P(AMeshThatStepsToItsHostsTime, StillBlamesADropper) {
+  const Outcome outcome(start("{at_s: 50, attack: {routers: [b], action: drop, rate: 0.05}}").finish());
+  EXPECT_LT(excluded_at(outcome, "a", "b", {"a", "b", "c"}), 55);
+  EXPECT_THAT(sound_exclusions(outcome), testing::IsEmpty());
+}
+
+TEST_P(AMeshThatStepsToItsHostsTime, TakesBackRoutersThatRestartWithOrWithoutTheirDisks) {
+  const Outcome outcome(start("{at_s: 50, crash: [a, b, c], for_s: 1}, {at_s: 70, crash: [e], for_s: 1, disk: empty}, "
+                              "{at_s: 75, crash: [b]}")
+                            .finish());
+  EXPECT_EQ(loss_between(outcome, 54, 74), 0);
+  EXPECT_EQ(outcome.loss_since(77), 0);
+  for (const auto& [t, event] : outcome.events("alarm")) EXPECT_LT(second_of(outcome, t), 50) << event.detail();
+}
+
+INSTANTIATE_TEST_SUITE_P(BySeconds, AMeshThatStepsToItsHostsTime, testing::Values(-900'000'000, -4, 4, 3600));
+
 TEST(HostsWhoseTimeServersDiffer, MoveNobodyIfNoOtherTimeHasMoreOfThemThanTheMeshs) {
-  NineClocks mesh(
-      {NineClocks::shift("pa", 10, 110), NineClocks::shift("qc", 10, -120), NineClocks::shift("re", 10, 130)},
-      {.has_wrong_time_servers = true});
+  NineClocks mesh({NineClocks::shift("pa", 10, 10), NineClocks::shift("qc", 10, -20), NineClocks::shift("re", 10, 30)},
+                  {.has_wrong_time_servers = true});
   EXPECT_EQ(mesh.routers_that_said(kStepped), "");
 }
 
 TEST(HostsWhoseTimeServersDiffer, MoveTheMeshOnceTheyHaveComeToAgree) {
   NineClocks mesh(
-      {NineClocks::shift("pab", 10, 110), NineClocks::shift("qcd", 10, 130), NineClocks::shift("qc", 50, -20)},
+      {NineClocks::shift("pab", 10, 10), NineClocks::shift("qcd", 10, 30), NineClocks::shift("qc", 50, -20)},
       {.has_wrong_time_servers = true});
   EXPECT_EQ(mesh.routers_that_said("to its host's"), "abcpq");
 }
@@ -147,8 +188,7 @@ TEST(ACoreThatRebootsWithAWrongTimeServer, DoesNotMoveItsEdges) {
                   {.has_wrong_time_servers = true});
   mesh.run.run_until(55s);
   EXPECT_EQ(mesh.on_time(), kCoreAndEdges);
-  const std::string stepped = mesh.routers_that_said(kStepped);
-  known_bug("wrong-server-moves-the-edges", [&] { EXPECT_EQ(stepped, "pqr"); });
+  EXPECT_EQ(mesh.routers_that_said(kStepped), "pqr");
 }
 
 TEST(TheOnlyRouterThatKnowsTheTime, IsNotMovedByThoseThatGuess) {
@@ -156,6 +196,13 @@ TEST(TheOnlyRouterThatKnowsTheTime, IsNotMovedByThoseThatGuess) {
   mesh.run.run_until(30s);
   const std::string on_time = mesh.on_time();
   known_bug("few-know-the-time", [&] { EXPECT_EQ(on_time, kCoreAndEdges); });
+}
+
+TEST(TheOnlyRouterThatKnowsTheTime, SetsAnyNumberRightWhoseDisksRefuteTheirClocks) {
+  NineClocks mesh({NineClocks::reboot("pqrbcdez", 10, -3600, 100, 3), "{at_s: 10, partition: [a], for_s: 6}"});
+  mesh.run.run_until(30s);
+  EXPECT_EQ(mesh.on_time(), kCoreAndEdges);
+  EXPECT_EQ(mesh.routers_that_said(kStepped), "bcdepqrz");
 }
 
 bool is_sealing(const pb::Status& one) { return std::abs(one.mesh_time() - one.sealed_epoch()) < 6; }
@@ -171,14 +218,33 @@ TEST(AMeshWhoseTimeIsAGuess, SealsNothingUntilItIsResumed) {
   EXPECT_EQ(mesh.routers_that_said("no synchronised clock bears out"), "abcdepqrz");
 }
 
+// Most have lost the disks that would refute it.
 TEST(AMeshWhoseTimeIsAGuess, SealsNothingIfThatIsBehindEither) {
-  NineClocks mesh({NineClocks::reboot("pqrbcdez", 10, -3600, 200, 3), "{at_s: 10, partition: [a], for_s: 6}",
-                   "{at_s: 30, crash: [z], for_s: 1}"});
+  NineClocks mesh({NineClocks::reboot("z", 10, -3600, 200, 3),
+                   "{at_s: 10, clock_step: {routers: [p, q, r, b, c, d, e], by_ms: -3600000}}",
+                   "{at_s: 10, crash: [p, q, r, b, c, d, e], for_s: 3, disk: empty}",
+                   "{at_s: 10, partition: [a], for_s: 6}", "{at_s: 30, crash: [z], for_s: 1}"});
   mesh.run.run_until(45s);
   EXPECT_EQ(mesh.routers_that(is_sealing), "");
   EXPECT_EQ(mesh.run.router("q")->resume(false), "");
   mesh.run.run_until(55s);
   EXPECT_EQ(mesh.routers_that(is_sealing), kCoreAndEdges);
+}
+
+// c has failed its links once. It and d then follow the other four, one a moment before the other.
+TEST(ANeighbourThatStepsFirst, MakesNoLinkUnstable) {
+  Sketch map;
+  map.line({"a", "b", "c", "d"}).line({"c", "e", "z", "a"}).line({"z", "b", "e"});
+  map.line({"d", "e"}, "cost: 10, delay_ms: 100");
+  for (int seed = 1; seed <= 10; ++seed) {
+    const Outcome outcome = play(map.scenario(seed, R"(
+duration_s: 45
+protocol: {k: 1, max_compromised: 3}
+traffic: {pps_per_router: 0}
+events: [{at_s: 2, cut: [[c, d]], for_s: 3}, {at_s: 25, clock_step: {routers: [a, b, e, z], by_ms: -15000}},
+         {at_s: 25, crash: [a, b, e, z], for_s: 1.5}, {at_s: 25, partition: [c, d], for_s: 5}])"));
+    EXPECT_THAT(outcome.verdicts(), testing::Not(testing::Contains("unstable:c:d"))) << seed;
+  }
 }
 
 TEST(AnIngressThatBootsDaysAheadBehindACut, StillKnowsWhoWasHurt) {

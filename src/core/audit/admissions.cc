@@ -52,6 +52,8 @@ void Admissions::load(const std::map<std::string, std::string>& stored) {
     has_overflowed_ = kept.has_overflowed();
   }
   if (has_overflowed_) suppose_overflow();
+  if (const auto own = known_.find(context_.self.id()); own != known_.end() && !own->second->cannot_tell)
+    stored_end_ = own->second->end() + context_.clock.shift();
   enforce(all_known());
 }
 
@@ -93,15 +95,16 @@ void Admissions::renew() {
   says.set_router(number(context_.self.id()));
   says.set_generation(context_.self.certificate.generation);
   says.set_since(clock.epoch());
-  says.set_until(tally::interval_of(clock.mesh_of(cause_lasts_until_)) + 1);
+  says.set_until(tally::interval_of(clock.packet_time_of(cause_lasts_until_)) + 1);
   says.set_cannot_tell(clock.now() >= counted_cause_until_);
   if (clock.now() < limited_until_) {
     says.set_input_limit_mbps(input_limit_mbps_);
-    says.set_limited_from(tally::interval_of(clock.mesh()));
+    says.set_limited_from(tally::interval_of(clock.packet_time()));
   }
   if (admits()) {
     const Admission& own = *known_.at(context_.self.id());
-    const bool lasts = own.version.first == says.generation() && own.end() > clock.mesh() + limits::kAdmissionRenewal;
+    const bool lasts =
+        own.version.first == says.generation() && own.end() > clock.packet_time() + limits::kAdmissionRenewal;
     const bool has_same_limit = own.input_limit_mbps == says.input_limit_mbps();
     const bool knows_better = (own.cannot_tell && !says.cannot_tell()) || !has_same_limit;
     if (knows_better) says.set_until(std::max(says.until(), own.version.second + 1));  // or it would not replace it
@@ -120,7 +123,7 @@ void Admissions::keep(const std::shared_ptr<const Admission>& admission) {
 
 bool Admissions::excuses(RouterId router) const {
   const auto held = known_.find(router);
-  return held != known_.end() && held->second->end() >= context_.clock.mesh() + limits::kLeastAdmission;
+  return held != known_.end() && held->second->end() >= context_.clock.packet_time() + limits::kLeastAdmission;
 }
 
 // Two intervals more, for it to reach the queue and the judge, and for their meters to fill.
@@ -182,7 +185,7 @@ void Admissions::on_offers(RouterId from, const pb::Offers& offers) {
 
 bool Admissions::stands(RouterId router, Admission::Version version) const {
   const verdict::ExcludedSet& excluded = context_.ledger.excluded();
-  const Duration left = tally::start_of(version.second) - context_.clock.mesh();
+  const Duration left = tally::start_of(version.second) - context_.clock.packet_time();
   return left > 0s && left <= kHorizon && !excluded.is_dead_key(router, version.first) &&
          !excluded.is_convicted(router);
 }
@@ -245,7 +248,20 @@ void Admissions::serve_all() {
   is_any_owed_ = is_any_left;
 }
 
+// A mesh that has booted with a wrong time has dropped it. Only its author can date it anew.
+void Admissions::restore_own() {
+  const Clock& clock = context_.clock;
+  if (!stored_end_ || !clock.is_known()) return;
+  const Duration left = *stored_end_ - clock.mesh();
+  stored_end_.reset();
+  if (left > kHorizon || (admits() && !known_.at(context_.self.id())->cannot_tell)) return;
+  const Instant end = clock.now() + std::clamp<Duration>(left, 0s, limits::kCongestedTime);
+  counted_cause_until_ = std::max(counted_cause_until_, end);
+  cause_lasts_until_ = std::max(cause_lasts_until_, end);
+}
+
 void Admissions::review() {
+  restore_own();
   renew();
   for (auto& [neighbor, peer] : peers_) {
     for (const auto& [router, envelope] : std::exchange(peer.early, {})) {
@@ -312,7 +328,7 @@ void Admissions::serve(const link::Link& link, Peer& peer) {
   for (size_t seen = 0; seen < peer.owed.size(); ++seen, ++at) {
     if (at == peer.owed.end()) at = peer.owed.begin();
     const Admission& admission = *in_force_.at(*at);
-    if (admission.end() > context_.clock.mesh() + kRelayHorizon) continue;
+    if (admission.end() > context_.clock.packet_time() + kRelayHorizon) continue;
     peer.next = *at;
     if (bundled.size() == limits::kAdmissionsAtOnce) break;
     bundled.push_back(&admission);

@@ -104,6 +104,7 @@ class Admissions final : link::Offers::Owner {
   std::optional<Reject> take(RouterId from, Peer& peer, const pb::Signed& envelope);
   void keep(const std::shared_ptr<const Admission>& admission);
   void renew();
+  void restore_own();
   void review();
   void write();
   void enforce(const Held& changes);
@@ -128,7 +129,8 @@ class Admissions final : link::Offers::Owner {
   bool is_any_owed_ = false;  // or a link may have no Peer for its session yet
   uint64_t sessions_seen_ = 0;
   link::Offers offers_{context_.clock, context_.counters, context_.links, *this, limits::kAdmissionSpacing};
-  Budget few_{0.1, 4};  // that go in full to every neighbour
+  Budget few_{0.1, 4};                  // that go in full to every neighbour
+  std::optional<MeshTime> stored_end_;  // of its own admission on the disk, until the time is known
   Instant cause_lasts_until_{};
   Instant counted_cause_until_{};
   Instant limited_until_{};

@@ -15,9 +15,24 @@ class LinkWatch {
 
   void on_link_down(RouterId neighbor) {
     if (links_.overload().has(link::kPaused)) return;
-    penalty_.report({self_, neighbor}, Offence::kFailure, clock_.now());
+    uncharged_.emplace_back(neighbor, clock_.now());
     if (lost_.empty()) first_lost_ = clock_.now();
     lost_.push_back(neighbor);
+  }
+
+  // A neighbour that steps its clock ends the session before it shows its new time. If this router then follows it, the
+  // link was not at fault. It stays down meanwhile, so a liar gains nothing by the wait.
+  void charge_failures() {
+    std::erase_if(uncharged_, [&](const auto& failure) {
+      const auto& [neighbor, when] = failure;
+      if (clock_.now() < when + limits::kIslandPatience + limits::kStepTime && may_have_stepped(neighbor)) return false;
+      penalty_.report({self_, neighbor}, Offence::kFailure, when);
+      return true;
+    });
+  }
+  void forget() { uncharged_.clear(); }
+  void forgive(RouterId router) {
+    std::erase_if(uncharged_, [&](const auto& failure) { return router == self_ || router == failure.first; });
   }
 
   // Once a second. Whether links that failed together left this router in a smaller island than a neighbour's. It is
@@ -51,6 +66,13 @@ class LinkWatch {
   }
 
  private:
+  bool may_have_stepped(RouterId neighbor) const {
+    const link::Link* link = links_.find(neighbor);
+    if (!link || !link->session() || link->state() == link::State::kUp) return false;
+    const auto reading = link->clock_reading();
+    return !reading || reading->is_beyond(limits::kFarOff);
+  }
+
   bool is_in_smaller_island(const routing::Topology& topology, std::vector<RouterId> neighbors,
                             const std::function<bool(RouterId, RouterId)>& is_left_out) const {
     neighbors.push_back(self_);
@@ -62,6 +84,7 @@ class LinkWatch {
   link::Links& links_;
   RouterId self_;
   Penalty& penalty_;
+  std::vector<std::pair<RouterId, Instant>> uncharged_;
   std::vector<RouterId> lost_;  // neighbours, from `first_lost_` on
   Instant first_lost_{};
   uint64_t socket_drops_ = 0;

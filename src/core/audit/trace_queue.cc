@@ -44,7 +44,7 @@ void TraceQueue::poll() {
 }
 
 Instant TraceQueue::stamped(const tally::Damage& damage) const {
-  return context_.clock.instant_of(wire::nearest(damage.time, context_.clock.mesh()));
+  return context_.clock.instant_of_packet_time(wire::nearest(damage.time, context_.clock.packet_time()));
 }
 
 bool TraceQueue::is_stale(const tally::Damage& damage) const {

@@ -29,8 +29,8 @@ void enter(const tally::PacketLog::Account& account, pb::Statement& statement) {
 
 bool saw_full(const tally::Context& context, const Subject& subject, const verdict::Statement& upstream) {
   const link::Link* link = context.links.find(upstream.signer());
-  const MeshTime stamped = wire::nearest(subject.stamp.time, context.clock.mesh());
-  const Instant dropped = context.clock.instant_of(stamped) + upstream.says.age_ms() * 1ms;
+  const MeshTime stamped = wire::nearest(subject.stamp.time, context.clock.packet_time());
+  const Instant dropped = context.clock.instant_of_packet_time(stamped) + upstream.says.age_ms() * 1ms;
   // Of a stamp from the future, or of several packets under one stamp, the moment of the drop is not known.
   const Duration doubt = upstream.says.took() == 1 && upstream.says.age_ms() > 0 ? 0s : 2 * limits::kLifetime;
   return link && link->time_full(dropped - kFullBefore - doubt, dropped + kFullAfter + doubt) > 0s;
@@ -39,7 +39,7 @@ bool saw_full(const tally::Context& context, const Subject& subject, const verdi
 // Whether the packet may have left under a receipt that could not be checked.
 bool is_in_doubt(const tally::Context& context, const Subject& subject, RouterId to) {
   const link::Link* link = context.links.find(to);
-  const MeshTime stamped = wire::nearest(subject.stamp.time, context.clock.mesh());
+  const MeshTime stamped = wire::nearest(subject.stamp.time, context.clock.packet_time());
   return link && link->is_in_doubt(stamped - limits::kLongestLifetime - limits::kLargestSkew);
 }
 

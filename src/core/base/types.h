@@ -61,6 +61,9 @@ inline std::string_view as_text(Bytes bytes) { return {reinterpret_cast<const ch
 // Time since the Unix epoch as the mesh keeps it: roughly the same at every router.
 using MeshTime = std::chrono::time_point<std::chrono::system_clock, Duration>;
 
+// Mesh time less packet time: see clock.h. In whole seconds, so that routers can agree on it exactly.
+using Shift = std::chrono::seconds;
+
 // Epoch N is second N of mesh time.
 using Epoch = uint32_t;
 

@@ -40,7 +40,7 @@ void FastReroute::on_notice(const wire::Notice& notice, Duration round_trip) {
   if (own == all.end()) own = all.insert(own, {route, Budget(kReroutedShare / seconds(hold_), kReroutesInHand)});
   if (now < own->until || !own->ration.take(now)) return;
   begin(*own, hop);
-  const Duration waited = wire::between(notice.stranded, wire::stamp_time(clock_.mesh()));
+  const Duration waited = wire::between(notice.stranded, wire::stamp_time(clock_.packet_time()));
   // A quick backup would also overtake those that have passed the silent router, and are still on their way.
   own->stranded_since = now - std::max<Duration>({waited, round_trip / 2, 0s}) - kReceiptedTail;
   own->has_stranded = recent_.has_all_since(own->stranded_since);

@@ -6,7 +6,7 @@ namespace tallymesh::forward {
 
 void Forwarder::take(std::span<Offer> offers) {
   const tally::Heading now =
-      auditor_.census.heading_of(wire::stamp_time(context_.clock.mesh()), wire::Class::kOrdinary);
+      auditor_.census.heading_of(wire::stamp_time(context_.clock.packet_time()), wire::Class::kOrdinary);
   for (Offer& offer : offers)
     offer.customer = customers_.count(offer.header.source);  // side by side, as half still miss
   const auto find_egress = [&](Offer& offer) {

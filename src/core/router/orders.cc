@@ -64,16 +64,16 @@ bool Orders::is_of_use(const Order& order) const {
 
 bool Orders::is_in_its_time(const Order& order) const { return order.says.lasts_s() > 0 && time_left(order) > 0s; }
 
-// After a boot in the past nobody knows how much of an `avoid` was left, so it gets its whole length.
+// After a boot in the past, or by a guess, nobody knows how much of an `avoid` was left, so it gets its whole length.
 Duration Orders::time_left(const Order& order) const {
-  if (!is_ahead(order)) return order.end() - clock_.mesh();
+  if (!is_ahead(order) && !is_undatable(order)) return order.end() - clock_.mesh();
   if (!order.began || order.says.kind() != pb::Order::AVOID) return 0s;
   return order.taken + order.says.lasts_s() * 1s - clock_.now();
 }
 
 void Orders::note_beginning_or_end(Order& order) {
   const bool runs = is_in_its_time(order);
-  if (runs == order.began.has_value()) return;
+  if (runs == order.began.has_value() || is_undatable(order)) return;
   const MeshTime taken = clock_.mesh_of(order.taken);
   order.began = runs ? std::optional(taken) : std::nullopt;
   ledger_.store_aside(key_of_beginning(order),
@@ -87,6 +87,7 @@ void Orders::load(const std::map<std::string, std::string>& stored) {
     auto order = wire::parse(envelope, as_bytes(at->second)) ? read(envelope) : std::nullopt;
     if (!order || !at->first.starts_with(key_of(*order)) || !is_signed(*order)) continue;
     order->taken = clock_.now();
+    order->is_from_disk = true;
     order->began = beginning_of(*order, stored);
     latest_.try_emplace(place_of(*order), *order);  // the later one comes first
   }

@@ -20,6 +20,7 @@ class Orders {
     pb::Signed envelope;
     Instant taken;                  // by this start
     std::optional<MeshTime> began;  // here. It is on the disk too, until the order is seen to end
+    bool is_from_disk = false;
 
     MeshTime issued() const { return MeshTime(says.issued_ms() * 1ms); }
     MeshTime end() const { return issued() + says.lasts_s() * 1s; }
@@ -37,6 +38,8 @@ class Orders {
     // At every review, for each `clear` in force. So no restart can come between the order and its effect.
     virtual void on_cleared(const Route& subject, Instant until) = 0;
     virtual void on_avoided(std::vector<Route> subjects) = 0;
+    // Nothing bears the time out yet.
+    virtual bool is_time_a_guess() const = 0;
 
    protected:
     ~Listener() = default;
@@ -73,9 +76,10 @@ class Orders {
   bool is_signed(const Order& order) const;
   // A router that is starting does not know the time.
   bool is_long_over(const Order& order) const {
-    return links_.caught_up() && clock_.mesh() >= order.issued() + kLongestLife;
+    return links_.caught_up() && !listener_.is_time_a_guess() && clock_.mesh() >= order.issued() + kLongestLife;
   }
   bool is_ahead(const Order& order) const { return order.issued() > clock_.mesh() + kLargestLead; }
+  bool is_undatable(const Order& order) const { return order.is_from_disk && listener_.is_time_a_guess(); }
   bool is_replaced(const Order& order) const;
   bool is_of_use(const Order& order) const;
   bool is_in_its_time(const Order& order) const;

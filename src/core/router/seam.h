@@ -70,6 +70,7 @@ class Router::Parts::Seam final : Insider {
   BootId advertised_boot(RouterId router) const override { return parts_.topology.node(router).boot; }
   const Features* features() const override { return &parts_.features; }
   MeshTime mesh_time() const override { return parts_.clock.mesh(); }
+  MeshTime packet_time() const override { return parts_.clock.packet_time(); }
   const pb::Signed* certificate_of(RouterId router) const override {
     const wire::Certificate* certificate = parts_.topology.certificate(router);
     return certificate ? &certificate->envelope : nullptr;

@@ -31,6 +31,7 @@ class Insider {
   virtual BootId boot_of(RouterId neighbor) const = 0;
   virtual BootId advertised_boot(RouterId router) const = 0;
   virtual MeshTime mesh_time() const = 0;
+  virtual MeshTime packet_time() const { return mesh_time(); }
   virtual const Features* features() const { return nullptr; }
   // Null if the router is unknown.
   virtual const pb::Signed* certificate_of(RouterId router) const = 0;

@@ -1,6 +1,7 @@
 #include "routing/islands.h"
 
 #include <algorithm>
+#include <map>
 #include <queue>
 
 #include "routing/long_routes.h"
@@ -40,17 +41,36 @@ std::vector<link::Island> islands_of(const Topology& topology, std::span<const R
   std::vector<link::Island> islands(routers.size());
   const auto knows_the_time = [&](RouterId router) { return Clock::knows(topology.node(router).time_basis); };
   size_t all_knowing = 0;
-  for (size_t id = 0; id < topology.size(); ++id) all_knowing += knows_the_time(wire::router_id(id));
+  std::vector<std::pair<RouterId, link::Dissent>> dissenters;
+  for (size_t id = 0; id < topology.size(); ++id) {
+    const RouterId router = wire::router_id(id);
+    if (!knows_the_time(router)) continue;
+    ++all_knowing;
+    if (const auto& dissent = topology.node(router).dissent) dissenters.emplace_back(router, *dissent);
+  }
   for (size_t first = 0; first < routers.size(); ++first) {
     if (islands[first].size > 0) continue;
     const std::vector<RouterId> members = joined_to(topology, routers[first], is_left_out);
     const size_t knowing = std::ranges::count_if(members, knows_the_time);
-    const link::Island island{members.front(), members.size(), knowing, all_knowing - knowing};
+    link::Island island{members.front(), members.size(), knowing, all_knowing - knowing};
+    for (const RouterId member : members) island.refuted += topology.node(member).time_basis == Clock::Basis::kRefuted;
+    for (const auto& [router, dissent] : dissenters) {
+      if (std::ranges::binary_search(members, dissent.neighbor) && !std::ranges::binary_search(members, router))
+        island.dissent.push_back(dissent.ahead);
+    }
     for (size_t i = first; i < routers.size(); ++i) {
       if (std::ranges::binary_search(members, routers[i])) islands[i] = island;
     }
   }
   return islands;
+}
+
+Shift usual_shift(const Topology& topology) {
+  std::map<Shift, size_t> routers{{0s, 0}};
+  for (size_t id = 0; id < topology.size(); ++id) {
+    if (const auto& node = topology.node(wire::router_id(id)); node.certificate) ++routers[node.shift];
+  }
+  return std::ranges::max_element(routers, {}, [](const auto& one) { return one.second; })->first;
 }
 
 uint32_t bystanders_in(const Topology& topology, const Route& segment, Instant since) {

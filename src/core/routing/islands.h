@@ -29,4 +29,7 @@ uint32_t bystanders_in(const Topology& topology, const Route& segment, Instant s
 // a short route. See long_routes.h.
 Duration crossing_time(const Topology& topology, RouterId router);
 
+// The one that most routers advertise.
+Shift usual_shift(const Topology& topology);
+
 }  // namespace tallymesh::routing

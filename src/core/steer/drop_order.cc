@@ -49,7 +49,7 @@ bool DropOrder::add(const Route& route, const tally::Outcome& loss) {
 }
 
 void DropOrder::forget_old() {
-  const wire::StampTime now = wire::stamp_time(clock_.mesh());
+  const wire::StampTime now = wire::stamp_time(clock_.packet_time());
   series_.erase_if(
       [&](const auto& entry) { return std::chrono::abs(wire::between(entry.second.last, now)) > 2 * kLongestGap; });
 }

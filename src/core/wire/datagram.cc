@@ -17,6 +17,20 @@ constexpr uint8_t kCaughtUp = 128;
 constexpr size_t kCounterSize = kHeaderSize - kAddressSize;
 constexpr uint64_t kLatestTime = uint64_t{UINT32_MAX} * 1'000'000;  // the last epoch
 constexpr int64_t kLargestLag = kLatestTime;
+constexpr uint64_t kShiftFollows = uint64_t{1} << 63;
+
+void read_time(Reader& reader, Footer& footer) {
+  constexpr int64_t kLargestShift = UINT32_MAX;
+  const auto word = reader.get<uint64_t>();
+  footer.time = MeshTime(Duration(std::min(word & ~kShiftFollows, kLatestTime)));
+  if (word & kShiftFollows) footer.shift = Shift(std::clamp(reader.get<int64_t>(), -kLargestShift, kLargestShift));
+}
+
+void put_time(Buffer& datagram, MeshTime time, Shift shift) {
+  const uint64_t word = std::max<int64_t>(time.time_since_epoch().count(), 0);
+  put(datagram, shift == 0s ? word : word | kShiftFollows);
+  if (shift != 0s) put(datagram, shift.count());
+}
 
 std::optional<Receipt> read_receipt(Reader& reader, uint64_t expected) {
   Receipt receipt{widen(reader.get<uint32_t>(), expected), reader.get<uint8_t>() * 1ms};
@@ -74,7 +88,7 @@ std::optional<Footer> parse_footer(Bytes bytes, Expected expected) {
     if (!is_possible(footer.train)) return std::nullopt;
   }
   if (flags & kCovered) footer.covered = widen(reader.get<uint32_t>(), expected.number);
-  if (flags & kTime) footer.time = MeshTime(Duration(std::min(reader.get<uint64_t>(), kLatestTime)));
+  if (flags & kTime) read_time(reader, footer);
   if (flags & kLag) footer.lag = Duration(std::clamp(reader.get<int64_t>(), -kLargestLag, kLargestLag));
   footer.is_lagging = (flags & kLagging) != 0;
   footer.is_caught_up = (flags & kCaughtUp) != 0;
@@ -110,7 +124,7 @@ void finish_datagram(Buffer& datagram, RouterId sender, uint64_t counter, const 
     put(datagram, footer.train.digest);
   }
   if (footer.covered) put(datagram, static_cast<uint32_t>(*footer.covered));
-  if (footer.time) put(datagram, footer.time->time_since_epoch().count());
+  if (footer.time) put_time(datagram, *footer.time, footer.shift);
   if (footer.lag) put(datagram, footer.lag->count());
   if (footer.receipt) put_receipt(datagram, *footer.receipt);
   put(datagram, static_cast<uint16_t>(datagram.size() - start));
