@@ -12,6 +12,12 @@ LONGEST = [
 ]
 
 
+@pytest.fixture(params=["host", "container"])
+def either_reboot(request: pytest.FixtureRequest, monkeypatch: pytest.MonkeyPatch) -> None:
+    """Runs a test with both kinds of reboot of testbed/machine."""
+    monkeypatch.setattr("machine.Machine.is_container", request.param == "container")
+
+
 def shares_a_fixture(item: pytest.Function) -> bool:
     """With the other cases of its file. Such a fixture is costly, and they may depend on their order in using it."""
     return any(fixtures[-1].scope in ("class", "module") for fixtures in item._fixtureinfo.name2fixturedefs.values())

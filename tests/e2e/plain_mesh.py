@@ -5,6 +5,7 @@ import select
 import signal
 import socket
 import subprocess
+import sys
 import threading
 from pathlib import Path
 
@@ -14,6 +15,10 @@ from namespaces import Host, eventually
 ROOT = Path(__file__).parents[2]
 BIN = Path(os.environ.get("TALLYMESH_BIN", ROOT / "build" / "bin")).resolve()
 THREADS = int(os.environ.get("TALLYMESH_THREADS", 0))  # if set, every router uses so many, whatever its load
+MARK = "/run/lock/tallyd.mark"
+
+sys.path.insert(0, str(ROOT / "testbed" / "machine"))
+from machine import Machine
 
 
 def ask(path, command, **arguments):
@@ -28,15 +33,27 @@ def ask(path, command, **arguments):
         os.close(folder)
 
 
+class RoutersHost(Host):
+    """What is started on it runs by the clocks of its `machine`."""
+
+    def __init__(self):
+        super().__init__()
+        self.run("mount -t tmpfs tmpfs /run/lock")  # of its own, for its mark
+        self.machine = Machine(Path(f"/proc/{self.holder.pid}/root{MARK}"))
+
+    def start(self, *command, **options):
+        return super().start(*self.machine.command(*command), **options)
+
+
 class Router:
     """Router N announces 10.N.0.0/16 and 2001:db8:N::/48, and its host answers at the first address of each."""
 
     def __init__(self, name, number, folder):
-        self.name, self.folder, self.host, self.process = name, folder, Host(), None
+        self.name, self.folder, self.host, self.process = name, folder, RoutersHost(), None
         self.address, self.address6 = f"10.{number}.0.1", f"2001:db8:{number}::1"
         self.prefixes = [f"10.{number}.0.0/16", f"2001:db8:{number}::/48"]
         self.host.run(f"ip address add {self.address} dev lo; ip address add {self.address6} dev lo nodad")
-        self.host.run("mount -t tmpfs tmpfs /run/lock")  # of its own, for its mark
+        self.machine = self.host.machine
         self.config, self.state = folder / "tallyd.yaml", folder / "state"
 
     def start(self, as_service=False):
@@ -93,7 +110,7 @@ class Mesh:
         self.folder, self.routers, self.other_hosts = folder, {}, []
         paths = {"state_dir": "state", "events": "events.jsonl", "control_socket": "control.sock"}
         defaults = {"evidence_dir": "evidence", "routes": ["10.0.0.0/8", "2001:db8::/32"], "log_level": "debug"}
-        defaults |= {"mark": "/run/lock/tallyd.mark", "require_ntp": False}  # nothing says that this machine has NTP
+        defaults |= {"mark": MARK}
         defaults |= {"threads": THREADS, "min_threads": THREADS} if THREADS else {}
         self.description = {"settings": paths | defaults | settings, "routers": [], "links": []}
         for ends, cost in links.items():

@@ -54,14 +54,14 @@ def test_an_empty_disk_gives_no_verdicts_until_it_meets_the_mesh(mesh, company):
     assert 'tallymesh_convicted{culprit="e"} 1' in scrape()
 
 
+@pytest.mark.usefixtures("either_reboot")
 def test_a_router_that_waits_exports_only_the_blame_that_is_new_since_its_start(mesh):
     mesh.plant("e")
     mesh.await_blame("convicted:e")
     (old,) = mesh.status("c")["exclusions"]
     wait_until(lambda: mesh.status("c")["sealed_epoch"] > old["epoch"])
     for name in "abcdexy":
-        mesh.kill(name)
-        (mesh.memory / name).unlink()
+        mesh.switch_off(name)
     scrape = start_with_metrics(mesh, "c")
     mesh.plant("x")
     mesh.await_blame("convicted:e", "convicted:x", at="c")

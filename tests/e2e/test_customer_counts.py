@@ -39,6 +39,7 @@ def send_and_await_the_write(mesh: Mesh, packets: int) -> None:
     eventually(lambda: records(mesh["a"]) > before, "the counts to be written")
 
 
+@pytest.mark.usefixtures("either_reboot")
 def test_counts_outlast_a_loss_of_power(pair):
     a, _ = pair
     mount = f"mount -o loop,commit=600 {pair.folder}/image {a.state}"
@@ -52,7 +53,8 @@ def test_counts_outlast_a_loss_of_power(pair):
     fcntl.ioctl(disk, EXT4_IOC_SHUTDOWN, WITHOUT_A_FLUSH)
     os.close(disk)
     a.kill()
-    a.host.run(f"rm /run/lock/tallyd.mark; umount {a.state}; {mount}")
+    a.machine.reboot()
+    a.host.run(f"umount {a.state}; {mount}")
     a.start()
     answer = figures(a, "acme")
     assert answer["sent"] >= 100 and answer["ingresses"][0]["has_gaps"]

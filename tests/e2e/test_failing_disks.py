@@ -32,6 +32,7 @@ def test_a_verdict_that_a_neighbour_has_heard_survives_a_loss_of_power(mesh):
         router.kill()
     # The image holds only what reached the device, and nothing that was still in the file system's cache.
     c.host.run(f"cp {image} {image}.cut; umount {disk}; mount -o loop {image}.cut {disk}")
+    c.machine.reboot()
     c.start()
     assert c.excluded() == VERDICT
 

@@ -21,7 +21,7 @@ class Line(SmallMesh):
         self.processes, self.liars = {}, []
         self.address = "127." + ".".join(str(1 + byte % 250) for byte in forge.sha256(bytes(folder)).digest()[:3])
 
-    def certify(self, names: str) -> None:
+    def certify(self, names: str, **settings: Any) -> None:
         routers = [
             {
                 "name": name,
@@ -32,7 +32,7 @@ class Line(SmallMesh):
         ]
         paths = {"state_dir": "state", "events": "events.jsonl", "control_socket": "control.sock"}
         plan = {
-            "settings": {**paths, "evidence_dir": "evidence", "dead_time_ms": 2000, "require_ntp": False},
+            "settings": {**paths, "evidence_dir": "evidence", "dead_time_ms": 2000, **settings},
             "routers": routers,
             "links": [{"ends": ends} for ends in itertools.pairwise(names)],
         }
@@ -48,8 +48,7 @@ class Line(SmallMesh):
     def cut_power(self, back: str, disks: str = "kept") -> None:
         """To every host. Only these come back, with their latest files."""
         for name in list(self.processes):
-            self.kill(name)
-            (self.memory / name).unlink(missing_ok=True)
+            self.switch_off(name)
             if disks == "empty":
                 shutil.rmtree(self.folder / name / "state")
         for name in back:
@@ -77,6 +76,7 @@ def line(tmp_path: Path) -> Iterator[Line]:
     routers.close()
 
 
+@pytest.mark.usefixtures("either_reboot")
 def test_two_routers_of_a_mesh_that_has_grown_to_five_seal_nothing_and_are_not_resumed(line: Line) -> None:
     line.certify("abc")
     line.bring_up("abcde")
@@ -85,6 +85,7 @@ def test_two_routers_of_a_mesh_that_has_grown_to_five_seal_nothing_and_are_not_r
     assert "not caught up" in tally("explain", *line.sockets("a"), check=False).stderr
 
 
+@pytest.mark.usefixtures("either_reboot")
 def test_three_routers_of_a_mesh_that_has_shrunk_to_four_seal_once_they_are_resumed(line: Line) -> None:
     line.certify("abcdef")
     line.bring_up("abcd")
@@ -105,6 +106,7 @@ def test_one_word_to_one_router_resumes_a_new_mesh_of_which_one_is_not_installed
     line.await_seals("abc")
 
 
+@pytest.mark.usefixtures("either_reboot")
 def test_four_routers_with_four_more_planned_are_resumed_only_despite_the_partition(line: Line) -> None:
     line.bring_up("abcd")
     line.certify("abcdefgh")

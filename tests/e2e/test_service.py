@@ -77,7 +77,7 @@ def installed(tmp_path: Path) -> Iterator[Router]:
     if not shutil.which("systemd-sysusers"):
         pytest.skip("systemd-sysusers is missing")
     with Mesh(tmp_path, {"a-b": 1}) as mesh:
-        mesh.description["settings"] = {"require_ntp": False}
+        mesh.description["settings"] = {}
         mesh.keygen()
         mesh["a"].host.run(f"""umask 022; exec 3< {BIN}/tallyd 4< {ROOT}/packaging/sysusers.conf; cd {mesh["a"].folder}
             for folder in /run /var/lib /var/log; do mount -t tmpfs -o mode=755 tmpfs $folder; done

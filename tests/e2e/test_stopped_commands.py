@@ -50,7 +50,7 @@ class Stoppable(Line):
     def restart(self, loses_power: bool = False) -> None:
         self.kill("a")
         if loses_power:
-            shutil.rmtree(self.memory, ignore_errors=True)
+            self.machine("a").reboot()
             for file in filter(Path.is_file, (self.home / "state").iterdir()):
                 synced = self.home / "synced" / file.name
                 file.write_bytes(synced.read_bytes() if synced.exists() else b"")
@@ -154,6 +154,7 @@ def test_a_resume_that_is_stopped_can_be_repeated(router: Stoppable, fault: str)
     wait_until(lambda: RESUME.is_in_force(router.facts()))
 
 
+@pytest.mark.usefixtures("either_reboot")
 def test_two_commands_at_once_are_both_in_force_after_a_loss_of_power(router: Stoppable) -> None:
     for pair in itertools.combinations_with_replacement(LASTING, 2):
         if pair[0].words == pair[1].after:
@@ -166,13 +167,11 @@ def test_two_commands_at_once_are_both_in_force_after_a_loss_of_power(router: St
 
 
 def test_a_router_that_boots_sixty_days_ahead_acts_on_an_order_that_it_has_missed(tmp_path: Path) -> None:
-    subprocess.run(
-        ["cc", "-shared", "-fPIC", "-o", tmp_path / "shim.so", ROOT / "testbed/promises/promises/shim.c"], check=True
-    )
     with contextlib.closing(SmallMesh(tmp_path)) as mesh:
         mesh.kill("b")
         tally("clear", "b", "c", "--keys", mesh.keys, *mesh.sockets("a"))
-        mesh.start("b", "env", f"LD_PRELOAD={tmp_path}/shim.so", f"SHIM_CLOCK_S={60 * 86400}")
+        mesh.machine("b").set_clock(60 * 86400, synchronised=False)
+        mesh.start("b")
         wait_until(lambda: any(one["event"] == "ordered" for one in ask(mesh.socket("b"), "events")["events"]))
 
 

@@ -40,8 +40,6 @@ class OldMesh(SmallMesh):
             self.keygen()
             shutil.copytree(self.keys / "routers", self.folder, dirs_exist_ok=True)
         for name in NAMES:
-            with (self.folder / name / "tallyd.yaml").open("a") as config:
-                config.write("require_ntp: false\n")  # nothing says that this machine has it
             self.start(name)
         wanted = {"state": "running", "links_up": LINKS}
         wait_until(lambda: all(wanted.items() <= self.status(name).items() for name in NAMES))

@@ -2,6 +2,7 @@
 
 import json
 
+import pytest
 from known_bug import known_bug
 from labs import tally, wait_until
 from small_mesh import NAMES, SmallMesh, mesh  # noqa: F401
@@ -11,10 +12,10 @@ from test_resume import Line, line  # noqa: F401
 
 def cut_power(mesh: SmallMesh) -> None:
     for name in NAMES:
-        mesh.kill(name)
-        (mesh.memory / name).unlink(missing_ok=True)
+        mesh.switch_off(name)
 
 
+@pytest.mark.usefixtures("either_reboot")
 def test_no_date_that_a_liar_gives_to_blame_hides_it_from_the_alerts_or_makes_it_new(mesh: SmallMesh) -> None:
     mesh.plant("e", ahead_s=15)
     mesh.await_blame("convicted:e")
@@ -29,6 +30,7 @@ def test_no_date_that_a_liar_gives_to_blame_hides_it_from_the_alerts_or_makes_it
     assert on_the_dashboard == ['tallymesh_excluded{verdict="convicted",link="x"} 1']
 
 
+@pytest.mark.usefixtures("either_reboot")
 def test_resume_says_that_it_helps_one_router_only_while_a_higher_f_is_away(mesh: SmallMesh) -> None:
     file = mesh.folder / "mesh.yaml"
     file.write_text(json.dumps(json.loads(file.read_text()) | {"protocol": {"max_compromised": 3}}))

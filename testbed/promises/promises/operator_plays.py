@@ -92,7 +92,8 @@ def power_cut(m: Mesh) -> None:
     m.order("p1", "none")
     m.at(105)
     with m.crashed(*m.routers, disk="empty"):
-        m.clocks = dict.fromkeys(m.routers, 8 * 86400)
+        m.ntp = 8 * 86400
+        m.clocks = dict.fromkeys(m.routers, m.ntp)
     with m.fault("must_wait", m.routers, row=70):
         time.sleep(18)
         expect(m, 70, ["a"], "show exclusions", 3)

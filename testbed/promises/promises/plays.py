@@ -416,7 +416,8 @@ def upkeep(m):
 
 @play(185)
 def clocks(m):
-    """No attacker. Routers boot with wrong clocks: one at a time, and then all at once."""
+    """No attacker, and no NTP. Routers boot with wrong clocks: one at a time, and then all at once."""
+    m.ntp = None
     m.build(clocks=dict(SKEWED))
     m.traffic(180)
     for second, router, clock in [(8, "p1", 30), (22, "q4", -3600), (36, "a", 0.9), (50, "z", -0.6)]:

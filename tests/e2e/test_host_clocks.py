@@ -1,0 +1,65 @@
+"""Real routers on hosts that reboot, with NTP, without it, and with a wrong clock: see testbed/machine."""
+
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+from labs import wait_until
+from plain_mesh import Machine
+from test_resume import Line, line  # noqa: F401
+
+HOUR = 3600
+READ_CLOCKS = """
+import socket, struct, time
+SO_TIMESTAMPNS = 35
+out, into = socket.socketpair(type=socket.SOCK_DGRAM)
+into.setsockopt(socket.SOL_SOCKET, SO_TIMESTAMPNS, 1)
+out.send(b"")
+print(time.time(), struct.unpack("qq", into.recvmsg(1, 64)[1][0][2])[0], time.monotonic())
+"""
+
+
+def test_a_rebooted_host_has_no_mark_a_new_uptime_and_one_wall_clock_for_programs_and_datagrams(tmp_path: Path) -> None:
+    machine = Machine(tmp_path / "mark")
+    machine.mark.touch()
+    machine.set_clock(-HOUR, synchronised=False)
+    began = time.time()
+    machine.reboot()
+    said = subprocess.check_output(machine.command("env", "LD_PRELOAD=libm.so.6", sys.executable, "-c", READ_CLOCKS))
+    wall, datagram, uptime = map(float, said.split())
+    assert began - 1 <= datagram + HOUR <= wall + HOUR <= time.time()
+    assert uptime < time.time() - began + 1 and not machine.mark.exists()
+
+
+def reboot_without_ntp(routers: Line, names: str) -> None:
+    for name in names:
+        routers.machine(name).set_clock(synchronised=False)
+    routers.cut_power(back=names)
+
+
+def test_a_mesh_that_reboots_without_ntp_seals_once_one_host_has_it(line: Line) -> None:  # noqa: F811
+    line.bring_up("abc")
+    reboot_without_ntp(line, "abc")
+    wait_until(lambda: line.status("a")["reachable_routers"] == 3)
+    joined = line.status("a")["uptime_s"]
+    wait_until(lambda: line.status("a")["uptime_s"] > joined + 5)
+    assert [line.status(name)["state"] for name in "abc"] == ["catching_up"] * 3
+    line.machine("c").set_clock(synchronised=True)
+    line.await_seals("abc")
+
+
+def test_a_mesh_that_is_told_to_do_without_ntp_seals_after_a_reboot(line: Line) -> None:  # noqa: F811
+    line.certify("abc", require_ntp=False)
+    for _ in ("new", "with its stores"):
+        reboot_without_ntp(line, "abc")
+        line.await_seals("abc")
+
+
+def test_a_host_that_reboots_an_hour_behind_takes_the_time_of_the_mesh(line: Line) -> None:  # noqa: F811
+    line.bring_up("abc")
+    line.switch_off("b")
+    line.machine("b").set_clock(-HOUR, synchronised=False)
+    rebooted = time.time()
+    line.start("b")
+    wait_until(lambda: all(line.status(name)["sealed_epoch"] > rebooted for name in "abc"))
