@@ -119,7 +119,8 @@ Json operators_words(const CommandTarget& target, const Json& /*request*/) {
   return {{"key", to_hex(words.key)},
           {"certificates", hex(words.certificates)},
           {"pardons", hex(words.pardons)},
-          {"orders", hex(words.orders)}};
+          {"orders", hex(words.orders)},
+          {"convicts", words.convicts}};
 }
 
 Json prove_name(const CommandTarget& target, const Json& request) {

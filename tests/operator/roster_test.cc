@@ -55,6 +55,13 @@ TEST_F(ARoster, FollowsTheMeshFileWithoutMakingOtherRoutersNeedNewFiles) {
   EXPECT_FALSE(lists(*old, "r100"));
 }
 
+TEST_F(ARoster, OfARetiredKeyIsNoFaultAndListsNothingUnlessItIsKept) {
+  make_mesh(100);
+  const DaemonConfig config = config_of("r1");
+  const wire::OperatorKey next(crypto::SecretKey({1}).public_key(), {config.router.operator_key.current()}, {});
+  EXPECT_FALSE(lists(*read_roster(config.roster, next), "r1"));
+}
+
 TEST_F(ARoster, IsRefusedIfItIsDamagedOrAnotherOperators) {
   make_mesh(3);
   const DaemonConfig config = config_of("r1");

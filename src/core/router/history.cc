@@ -36,7 +36,7 @@ void History::on_absence() {
 
 void History::on_restore() {
   ledger_.on_restore();
-  is_resumed_ = owes_resume_ = has_run_ = false;
+  is_resumed_ = owes_resume_ = has_run_ = lacks_only_forgeries_ = false;
   waiting_since_.reset();
   alarmed_.clear();
   on_absence();
@@ -82,11 +82,20 @@ void History::poll() {
     if (absence_.lasts() && (has_heard_all() || absence_.has_heard_most_histories(island_, mesh_size()))) catch_up();
     return;
   }
-  if (refusals_.may_lack_verdicts()) return;
+  if (refusals_.may_lack_verdicts()) return unrefused_at_.reset();
+  if (lacks_only_forgeries_ && is_island_rid_of_forgeries()) return catch_up();
   if (!waiting_since_) waiting_since_ = clock_.now();
   obstacle_ = find_obstacle();
   if (obstacle_ != Obstacle::kNone) return alarm_if_overdue();
   if (has_heard_all()) catch_up();
+}
+
+// A router that has yet to restart still seals by them, and a neighbour that has restarted refuses its records.
+bool History::is_island_rid_of_forgeries() {
+  const auto is_here = [&](const auto& link) { return std::ranges::binary_search(island_, link.first); };
+  if (!unrefused_at_ || std::ranges::any_of(topology_.refused(), is_here))
+    unrefused_at_ = clock_.now() + limits::kDelta * 1s + routing::crossing_time(topology_, self_.id());
+  return clock_.now() >= *unrefused_at_;
 }
 
 std::vector<RouterId> History::behind_refusals() const {
@@ -121,6 +130,7 @@ void History::survey() {
   surveyed_ = revision();
   const std::vector<RouterId> island = routing::joined_to(topology_, self_.id());
   away_ = awaited([&](RouterId router) { return std::ranges::binary_search(island, router); });
+  if (island_ != island) unrefused_at_.reset();
   if (std::exchange(island_, island) != island || !away_.empty()) level_at_.reset();
   if (away_.empty() && !level_at_)
     level_at_ = clock_.now() + limits::kDelta * 1s + routing::crossing_time(topology_, self_.id());
@@ -128,6 +138,7 @@ void History::survey() {
 
 void History::forget_survey() {
   surveyed_.reset();
+  unrefused_at_.reset();
   level_at_.reset();
 }
 
@@ -213,16 +224,23 @@ std::string History::resume(bool despite_partition) {
 }
 
 // While the operator changes f, one router at a time, all judge by the highest in any certificate. So they agree, and a
-// router that keeps an old certificate cannot make conviction easier.
+// router that keeps an old certificate cannot make conviction easier. That of a removed router is passed round for
+// as long as any router stays up, and does not count.
 const wire::Certificate* History::review_f() {
   const wire::Certificate* highest = &self_.certificate;
   for (size_t id = 0; id < topology_.size() && highest->max_compromised < topology_.highest_f_seen(); ++id) {
     const wire::Certificate* other = topology_.certificate(wire::router_id(id));
     if (other && other->max_compromised > highest->max_compromised &&
-        !ledger_.excluded().is_dead_key(other->id, other->generation))
+        !ledger_.excluded().is_dead_key(other->id, other->generation) && is_linked(other->id))
       highest = other;
   }
   return weigh_f(highest->max_compromised) && highest->max_compromised != ledger_.f() ? highest : nullptr;
+}
+
+bool History::is_linked(RouterId router) {
+  if (std::exchange(linked_as_of_, topology_.certificates_seen()) != topology_.certificates_seen())
+    linked_ = routing::certified_from(topology_, self_.id());
+  return std::ranges::binary_search(linked_, router);
 }
 
 // A lower f needs a map with every router's certificate, since the higher may be in one that is missing.

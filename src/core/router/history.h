@@ -38,6 +38,8 @@ class History {
   bool is_just_resumed() const { return owes_resume_; }
   // After the ledger's.
   void load(const std::map<std::string, std::string>& stored);
+  // The store was whole until this start erased what is disowned. So no router that is away has anything that it lost.
+  void on_only_forgeries_lost() { lacks_only_forgeries_ = true; }
   void open(RouterId neighbor) { refusals_.open(neighbor); }
   // Its neighbours may have gone on without it.
   void on_absence();
@@ -79,6 +81,8 @@ class History {
   void alarm_if_overdue();
   std::string alarm_for(Obstacle obstacle) const;
   std::string in_words(std::span<const RouterId> routers) const;
+  bool is_island_rid_of_forgeries();
+  bool is_linked(RouterId router);
   bool weigh_f(size_t f);
   void set_f_in_doubt(bool is_in_doubt);
   size_t mesh_size() const { return std::max<size_t>(island_.size() + away_.size(), self_.certificate.mesh_size); }
@@ -101,6 +105,7 @@ class History {
   std::optional<Instant> refusal_alarm_at_;
   bool requires_ntp_ = true;
   bool is_resumed_ = false;
+  bool lacks_only_forgeries_ = false;
   bool has_run_ = false;      // with its history known, since the start or a restore
   bool owes_resume_ = false;  // until the next poll
 
@@ -108,10 +113,14 @@ class History {
   std::optional<std::pair<uint64_t, size_t>> surveyed_;  // the map's revision, and the records, for their pardons
   std::vector<RouterId> island_;                         // in the order of their ids
   std::vector<RouterId> away_;                           // certified links lead to them, but none that is up
-  std::optional<Instant> level_at_;  // while the island is closed: when all its records will have crossed it
+  std::optional<Instant> level_at_;      // while the island is closed: when all its records will have crossed it
+  std::optional<Instant> unrefused_at_;  // when the news of any refusal in the island will have come
   Obstacle obstacle_ = Obstacle::kNone;
   std::optional<Instant> waiting_since_;
   std::set<Obstacle> alarmed_;
+
+  std::vector<RouterId> linked_;          // certified links lead to them
+  std::optional<uint64_t> linked_as_of_;  // so many certificates seen
 
   bool is_f_in_doubt_ = false;  // no certificate in the map bears out the ledger's
   std::vector<RouterId> uncertified_;

@@ -35,25 +35,8 @@ wire::OperatorKey latest_key(const wire::OperatorKey& given, const std::map<std:
       .disowning({lines['d'].begin(), lines['d'].end()});
 }
 
-std::vector<const pb::Signed*> operators_words_in(const pb::Record& record) {
-  std::vector<const pb::Signed*> all;
-  const auto add = [&](const auto& part) {
-    for (const pb::Signed& certificate : part.certificates()) all.push_back(&certificate);
-  };
-  add(record.accusation());
-  add(record.declared());
-  std::ranges::for_each(record.finding().accusations(), add);
-  if (record.has_pardon()) all.push_back(&record.pardon());
-  return all;
-}
-
 void add_signatures(const pb::Record& record, wire::SignatureIds& ids) {
   for (const pb::Signed* envelope : operators_words_in(record)) ids.insert(wire::signature_id(*envelope));
-}
-
-bool rests_on_disowned(const pb::Record& record, const wire::OperatorKey& key) {
-  const auto is_disowned = [&](const pb::Signed* one) { return key.disowned().contains(wire::signature_id(*one)); };
-  return !key.disowned().empty() && std::ranges::any_of(operators_words_in(record), is_disowned);
 }
 
 wire::OperatorKey keeping_held(const wire::OperatorKey& key, const verdict::Ledger& ledger) {
@@ -62,14 +45,13 @@ wire::OperatorKey keeping_held(const wire::OperatorKey& key, const verdict::Ledg
   return key.keeping(std::move(ids));
 }
 
-// The ids of the pardons, and of the blame in force, that this key alone would prove to nobody else.
+// The ids of the pardons, and of the blame, that this key alone would prove to nobody else. Blame that has ended
+// counts too, for the sake of its evidence files.
 std::set<std::string> left_out_by(const wire::OperatorKey& key, const verdict::Ledger& ledger) {
   std::set<std::string> ids;
   for (const auto& [name, record] : ledger.records()) {
     const bool is_pardon = record.kind == verdict::Record::Kind::kPardon;
-    const auto in_force = ledger.excluded().all().find(record.id());
-    if (!is_pardon && (!record.blames() || in_force == ledger.excluded().all().end() || in_force->second.key != name))
-      continue;
+    if (!is_pardon && !record.blames()) continue;
     const auto counts = [&](const pb::Signed* envelope) {
       return key.kept().contains(wire::signature_id(*envelope)) ||
              key.has_signed(*envelope, is_pardon ? *pb::Pardon::descriptor() : *pb::Certificate::descriptor());
@@ -102,18 +84,10 @@ size_t KeyRotation::load_ledger(const wire::OperatorKey& given, const std::map<s
                   "the key of operator.pub is retired, so its successor stays in use: copy in the latest file");
   if (const auto entry = stored.find(kOperatorKeyEntry); entry != stored.end())
     remembered_ = crypto::sha256(as_bytes(entry->second));
-  std::optional<std::map<std::string, std::string>> rest;
-  for (const auto& [name, value] : stored) {
-    pb::Record record;
-    if (key.disowned().empty() || !wire::parse(record, as_bytes(value)) || !rests_on_disowned(record, key)) continue;
-    if (!rest) {  // before the first erasure, or the mark would prove the store whole at the next start
-      rest.emplace(stored).emplace(verdict::Ledger::kTornKey, "1");
-      ledger_.store_aside(verdict::Ledger::kTornKey, "1");
-    }
-    rest->erase(name);
-    ledger_.store_aside(name, "");
-  }
+  const auto rest = forgeries_.erase_from(stored);
   const size_t damaged = rest ? ledger_.load(*rest) : ledger_.load(stored, is_whole);
+  has_lost_only_forgeries_ = rest && is_whole && damaged == 0 && ledger_.had_history() &&
+                             !stored.contains(std::string(verdict::Ledger::kTornKey));
   follow(key);
   return damaged;
 }
@@ -128,7 +102,11 @@ wire::OperatorsWords KeyRotation::held() const {
     for (const pb::Signed* one : operators_words_in(record))
       add(record.has_pardon() ? words.pardons : words.certificates, *one);
   };
-  for (const auto& [name, record] : ledger_.records()) add_record(record.message);
+  for (const auto& [name, record] : ledger_.records()) {
+    add_record(record.message);
+    if (record.verdict == verdict::Verdict::kConvicted)
+      words.convicts.emplace(number(record.parties[0].id), record.parties[0].generation);
+  }
   for (const verdict::Record* finding : ledger_.waiting_findings()) add_record(finding->message);
   for (size_t id = 0; id < topology_.size(); ++id) {
     if (const auto* certificate = topology_.certificate(wire::router_id(id)))
@@ -146,6 +124,20 @@ bool KeyRotation::is_revoked(std::string_view key) const {
     if (says && says->revoked_key() == key) return true;
   }
   return false;
+}
+
+void KeyRotation::tell_of_left_out(const std::set<std::string>& things) {
+  if (things.empty()) return;
+  journal_.note("alarm", fmt::format("operator.pub lacks signatures of a retired key that {} needs to be believed "
+                                     "elsewhere: run `tally key keep` with this router's socket",
+                                     fmt::join(things, ", ")));
+}
+
+void KeyRotation::tell_of_left_out(const Orders& orders) {
+  std::set<std::string> things;
+  for (const Orders::Order* order : orders.left_out())
+    things.insert(fmt::format("the order about {}", fmt::join(order->says.names(), " - ")));
+  tell_of_left_out(things);
 }
 
 void KeyRotation::tell_what_is_amiss(const wire::OperatorKey& key) {
@@ -166,11 +158,7 @@ void KeyRotation::tell_what_is_amiss(const wire::OperatorKey& key) {
       left_out.insert("the certificate of " + certificate->name);
     }
   }
-  if (!left_out.empty()) {
-    journal_.note("alarm", fmt::format("operator.pub lacks signatures of a retired key that {} needs to be believed "
-                                       "elsewhere: run `tally key keep` with this router's socket",
-                                       fmt::join(left_out, ", ")));
-  }
+  tell_of_left_out(left_out);
   if (!forged.empty())
     journal_.note("alarm",
                   fmt::format("the operator has disowned {}: restart tallyd to be rid of it", fmt::join(forged, ", ")));

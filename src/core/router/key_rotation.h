@@ -7,7 +7,9 @@
 // A router stores the latest operator.pub that it has seen, so that no older file brings a retired key back.
 #pragma once
 
+#include "router/forgeries.h"
 #include "router/journal.h"
+#include "router/orders.h"
 #include "verdict/ledger.h"
 
 namespace tallymesh {
@@ -22,6 +24,10 @@ class KeyRotation {
 
   // Loads the ledger, less what rests on a disowned signature, which it erases. Returns what Ledger::load() does.
   size_t load_ledger(const wire::OperatorKey& given, const std::map<std::string, std::string>& stored, bool is_whole);
+  // The store was whole before that.
+  bool has_lost_only_forgeries() const { return has_lost_only_forgeries_; }
+  Forgeries& forgeries() { return forgeries_; }
+  void tell_of_left_out(const Orders& orders);
   // Of the ledger and the map.
   wire::OperatorsWords held() const;
   // Whether a pardon names this key of a router's.
@@ -36,11 +42,14 @@ class KeyRotation {
 
  private:
   void tell_what_is_amiss(const wire::OperatorKey& key);
+  void tell_of_left_out(const std::set<std::string>& things);
 
   wire::Self& self_;
   verdict::Ledger& ledger_;
   const routing::Topology& topology_;
   Journal& journal_;
+  Forgeries forgeries_{self_, ledger_, topology_};
+  bool has_lost_only_forgeries_ = false;
   crypto::Digest remembered_{};     // of the stored key
   std::set<RouterId> disbelieved_;  // neighbours that have passed on, in this session, what operator.pub refuses
 };

@@ -28,8 +28,6 @@ std::optional<MeshTime> beginning_of(const Orders::Order& order, const std::map<
   return issued_ms == order.says.issued_ms() ? std::optional(MeshTime(began_ms * 1ms)) : std::nullopt;
 }
 
-auto rank_of(const Orders::Order& order) { return std::pair(order.issued(), std::string_view(order.envelope.body())); }
-
 }  // namespace
 
 std::optional<Orders::Order> Orders::read(const pb::Signed& envelope) {
@@ -82,15 +80,21 @@ void Orders::note_beginning_or_end(Order& order) {
 
 // Neighbours supply again what is damaged.
 void Orders::load(const std::map<std::string, std::string>& stored) {
+  load_shelf(stored);
   for (auto at = stored.lower_bound(kOrderKeys); at != stored.end() && at->first.starts_with(kOrderKeys); ++at) {
     pb::Signed envelope;
     auto order = wire::parse(envelope, as_bytes(at->second)) ? read(envelope) : std::nullopt;
-    if (!order || !at->first.starts_with(key_of(*order)) || !is_signed(*order)) continue;
+    if (!order || !at->first.starts_with(key_of(*order))) continue;
     order->taken = clock_.now();
     order->is_from_disk = true;
     order->began = beginning_of(*order, stored);
-    latest_.try_emplace(place_of(*order), *order);  // the later one comes first
+    if (is_signed(*order)) {
+      latest_.try_emplace(place_of(*order), *order);  // the later one comes first
+    } else if (!self_.operator_key.retired().empty()) {
+      shelve(*order);
+    }
   }
+  take_from_shelf();
   tell_avoided();
 }
 
@@ -119,6 +123,9 @@ std::optional<Orders::Refusal> Orders::take(Order order, RouterId from) {
   if (is_ahead(order) && (links_.caught_up() || from == self_.id())) return Refusal::kDatedAhead;
   if (!is_signed(order)) return Refusal::kBadSignature;
   const auto clear = latest_.find({order.subject, pb::Order::CLEAR});
+  const auto avoid = latest_.find({order.subject, pb::Order::AVOID});
+  if (avoid != latest_.end() && !is_older) shelve(avoid->second);
+  if (clear != latest_.end() && clear->first == place) shelve(clear->second);
   if (clear != latest_.end() && clear->first != place)
     ledger_.store_aside(key_of(order) + kOfTheClear, clear->second.envelope.SerializeAsString());
   ledger_.store_aside(key_of(order) + (is_older ? kOfTheClear : ""), order.envelope.SerializeAsString());
@@ -149,8 +156,11 @@ void Orders::drop(const Place& place) {
 void Orders::check_again() {
   for (auto at = latest_.begin(); at != latest_.end();) {
     const auto& [place, order] = *at++;
-    if (!is_signed(order)) drop(place);
+    if (is_signed(order)) continue;
+    shelve(order);
+    drop(place);
   }
+  take_from_shelf();
   tell_avoided();
 }
 
@@ -181,6 +191,7 @@ void Orders::poll() {
 void Orders::review() {
   if (!links_.caught_up()) return;
   const MeshTime before = std::exchange(reviewed_, clock_.mesh());
+  prune_shelf();
   std::vector<const Order*> news;
   for (auto& [place, order] : latest_) {
     note_beginning_or_end(order);
@@ -210,6 +221,9 @@ std::vector<pb::Signed> Orders::held() const {
   std::vector<pb::Signed> all;
   for (const auto& [subject, order] : latest_) {
     if (!is_long_over(order)) all.push_back(order.envelope);
+  }
+  for (const auto& [subject, orders] : shelf_) {
+    for (const auto& [key, order] : orders) all.push_back(order.envelope);
   }
   return all;
 }

@@ -5,6 +5,9 @@
 //
 // Of the orders about one router or link only the latest counts. It stays on the disk after its end, so that no older
 // one can be played again. But a later `avoid` takes back no `clear`, so the latest of each kind is kept.
+//
+// An order that is replaced, or that operator.pub no longer lists, is shelved on the disk while it could matter. It
+// comes back if the later one is disowned, or the list is mended.
 #pragma once
 
 #include "link/links.h"
@@ -52,8 +55,10 @@ class Orders {
   void load(const std::map<std::string, std::string>& stored);
   // From the operator. The same order may be handed over twice.
   std::optional<Refusal> submit(const pb::Signed& envelope);
-  // After the operator's key has been replaced: what a thief signed with the old one ends.
+  // After operator.pub has changed: what it does not admit ends, and what is shelved may come back.
   void check_again();
+  // Those that would count, but that operator.pub neither lists nor disowns.
+  std::vector<const Order*> left_out() const;
   void open(RouterId neighbor);
   void on_message(RouterId from, const pb::Signed& envelope);
   // Sends what is owed, and follows a step of the clock.
@@ -72,6 +77,7 @@ class Orders {
   using Place = std::pair<Route, pb::Order::Kind>;
 
   static Place place_of(const Order& order) { return {order.subject, order.says.kind()}; }
+  static auto rank_of(const Order& order) { return std::pair(order.issued(), std::string_view(order.envelope.body())); }
   static std::optional<Order> read(const pb::Signed& envelope);
   bool is_signed(const Order& order) const;
   // A router that is starting does not know the time.
@@ -89,6 +95,14 @@ class Orders {
   std::optional<Refusal> take(Order order, RouterId from);
   void tell_avoided();
 
+  // In orders_shelf.cc.
+  void load_shelf(const std::map<std::string, std::string>& stored);
+  void shelve(const Order& order);
+  void take_from_shelf();
+  void prune_shelf();
+  bool could_matter(const Order& order) const;
+  bool is_undecided(const Order& order) const;
+
   const wire::Self& self_;
   const Clock& clock_;
   Counters& counters_;
@@ -96,6 +110,7 @@ class Orders {
   verdict::Ledger& ledger_;
   Listener& listener_;
   std::map<Place, Order> latest_;
+  std::map<Route, std::map<std::string, Order>> shelf_;  // by subject and key on the disk: the oldest first
   std::set<Place> untold_;
   MeshTime avoided_as_of_ = clock_.mesh();
   MeshTime reviewed_ = clock_.mesh();

@@ -133,6 +133,7 @@ void Router::Parts::follow_highest_f() {
   readiness_.on_stall(fmt::format("max_compromised is now {}, as in the certificate of {}: none has a higher one",
                                   highest->max_compromised, highest->name));
   const verdict::ExcludedSet before = ledger.excluded();
+  key_rotation_.forgeries().note_source_of_f(*highest);
   ledger.set_f(highest->max_compromised);
   ledger_sync.offer_blame_again();
   obey(before, "");

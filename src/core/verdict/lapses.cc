@@ -26,6 +26,8 @@ Lapses::Lapses(const wire::OperatorKey& operator_key, const ExcludedSet& exclude
       excluded_(excluded),
       store_(store) {}
 
+std::string Lapses::key_of(const Record::Party& convict) const { return prefix_ + name_of_note(convict); }
+
 std::optional<Lapses::Note> Lapses::read_note(const std::string& value) {
   if (value != with_checksum(value.substr(0, value.rfind(' ')))) return std::nullopt;
   Note note;
@@ -54,6 +56,7 @@ size_t Lapses::load(const std::map<std::string, std::string>& stored, const std:
     const auto note = at->first.starts_with(prefix_) ? read_note(at->second) : std::nullopt;
     note ? void(notes_.emplace(at->first, *note)) : unread.push_back(at->first);
   }
+  take_back_liftings();
   for (const Record& finding : findings) {
     const Record::Party& convict = finding.parties[0];
     const std::string name = name_of_note(convict);
@@ -68,27 +71,40 @@ size_t Lapses::load(const std::map<std::string, std::string>& stored, const std:
   return unread.size();
 }
 
+// A note that counts more liftings than the ledger has may have been closed by a thief's. A true one closes it again.
+void Lapses::take_back_liftings() {
+  for (const auto& [key, note] : notes_) {
+    const size_t liftings = excluded_.liftings_of(note.convict);
+    if (note.liftings <= liftings) continue;
+    const bool reopens = note.is_lifted && note.epoch != 0;  // else it has never been of a conviction
+    write(key, {note.convict, note.epoch, reopens ? excluded_.liftings_of(note.convict, note.epoch) : liftings,
+                note.is_lifted && !reopens});
+  }
+}
+
 // A router that was away gets the pardons first, so the order of arrival cannot show that a lifting was meant for an
 // earlier conviction. Its date can, and so can this router's memory of that conviction, which no liar can change.
 void Lapses::note(const Record& record) {
   if (!record.convicts_by_witnesses()) return;
   const Record::Party& convict = record.parties[0];
-  const std::string key = prefix_ + name_of_note(convict);
+  const std::string key = key_of(convict);
   const auto earlier = notes_.find(key);
   if (earlier != notes_.end() && !earlier->second.is_lifted) return;
   const size_t spent = earlier == notes_.end() ? 0 : earlier->second.liftings;
-  write(key, {convict, record.epoch, std::max(spent, excluded_.liftings_of(convict, record.epoch))});
+  write(key,
+        {convict, std::max<Epoch>(record.epoch, 1), std::max(spent, excluded_.liftings_of(convict, record.epoch))});
 }
 
 // Nobody signs a conviction's date, so its convict could put it before any lifting that is left unused.
 void Lapses::spend_liftings(const ExcludedSet& sealed) {
   for (const Record::Party& convict : sealed.lifted_keys()) {
     if (excluded_.is_dead_key(convict.id, convict.generation) || store_.is_about_to_convict(convict)) continue;
-    const std::string key = prefix_ + name_of_note(convict);
+    const std::string key = key_of(convict);
     const size_t liftings = sealed.liftings_of(convict);
     const auto noted = notes_.find(key);
     if (noted == notes_.end() || (noted->second.is_lifted && noted->second.liftings < liftings))
-      write(key, {convict, 0, liftings, true});
+      write(key, {noted == notes_.end() ? convict : noted->second.convict,
+                  noted == notes_.end() ? 0 : noted->second.epoch, liftings, true});
   }
 }
 

@@ -30,6 +30,7 @@ class Lapses {
   Lapses(const wire::OperatorKey& operator_key, const ExcludedSet& excluded, Store& store);
 
   static bool is_note(std::string_view key) { return key.starts_with(kPrefix); }
+  std::string key_of(const Record::Party& convict) const;
   // Notes that are damaged or lost are made again from the `findings` of the same disk. Returns how many cannot be.
   size_t load(const std::map<std::string, std::string>& stored, const std::vector<Record>& findings);
   // Does nothing unless the record is a conviction by witnesses, of a key that has no open note.
@@ -54,6 +55,7 @@ class Lapses {
   static std::optional<Note> read_note(const std::string& value);
   void write(const std::string& key, Note note);
   void settle();
+  void take_back_liftings();
   bool has_lapsed(const Note& note) const;
 
   std::string prefix_;  // names the mesh, as a router may be run with another's files by mistake

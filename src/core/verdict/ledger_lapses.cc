@@ -56,6 +56,9 @@ bool Ledger::is_about_to_convict(const Record::Party& convict) const {
 // A finding that does not follow by the present f is not among the records.
 std::string Ledger::why_not_convicted(const Record::Party& convict) const {
   std::set<std::string> pardoned;
+  const std::string findings = fmt::format("finding/{}.{}/", number(convict.id), convict.generation);
+  const bool is_shelved =
+      std::ranges::any_of(shelved_, [&](const auto& one) { return one.first.starts_with(findings); });
   for (const auto& [key, record] : records_) {
     if (!record.convicts_by_witnesses() || record.parties[0] != convict) continue;
     for (const Record& ground : *record.grounds) {
@@ -64,6 +67,9 @@ std::string Ledger::why_not_convicted(const Record::Party& convict) const {
       }
     }
   }
+  if (pardoned.empty() && !is_shelved && !self_.operator_key.disowned().empty())
+    return fmt::format("the conviction of its key of generation {} has no evidence without a disowned certificate",
+                       convict.generation);
   const std::string cause = pardoned.empty()
                                 ? fmt::format("too few witnesses for max_compromised {}", f())
                                 : fmt::format("lost a witness to the pardon of {}", fmt::join(pardoned, ", "));

@@ -14,12 +14,16 @@ namespace tallymesh::wire {
 crypto::Digest signature_id(const pb::Signed& envelope);
 using SignatureIds = std::set<crypto::Digest>;
 
+// Routers' keys, by id and generation.
+using KeyNumbers = std::set<std::pair<uint32_t, uint32_t>>;
+
 // All that a router holds of what the operator has signed. Each comes once.
 struct OperatorsWords {
   crypto::PublicKey key{};  // the one that it takes for current
   std::vector<pb::Signed> certificates;
   std::vector<pb::Signed> pardons;
   std::vector<pb::Signed> orders;
+  KeyNumbers convicts;  // it has evidence against these, in force or not
 };
 
 class OperatorKey {

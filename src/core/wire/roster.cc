@@ -10,8 +10,11 @@ pb::Signed Roster::sign(const std::vector<pb::Signed>& certificates, const crypt
 
 std::shared_ptr<const Roster> Roster::open(const pb::Signed& envelope, const OperatorKey& operator_key) {
   const auto says = wire::open<pb::Roster>(envelope, operator_key);
-  if (!says) return nullptr;
   auto roster = std::make_shared<Roster>();
+  const auto is_signer = [&](const crypto::PublicKey& key) {
+    return is_signed_by(envelope, *pb::Roster::descriptor(), key);
+  };
+  if (!says) return std::ranges::any_of(operator_key.retired(), is_signer) ? roster : nullptr;
   for (const pb::Signed& one : says->certificates()) {
     auto certificate = Certificate::read(one);
     if (!certificate) continue;

@@ -13,7 +13,7 @@ class Roster {
   static constexpr size_t kFewestRouters = 100;
 
   static pb::Signed sign(const std::vector<pb::Signed>& certificates, const crypto::SecretKey& operator_key);
-  // Null unless the operator has signed it.
+  // Null unless the operator has signed it. One of a retired key that is not kept is only old, and lists nothing.
   static std::shared_ptr<const Roster> open(const pb::Signed& envelope, const OperatorKey& operator_key);
 
   // May be null.
