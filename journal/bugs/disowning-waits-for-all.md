@@ -1,14 +1,15 @@
-# disowning-waits-for-all: after a pardon is disowned, one router that is off stops all sealing
+# disowning-waits-for-all: after a pardon was disowned, one router that was off stopped all sealing
 
-**State:** not reached.
-**Known issue:** If a thief's pardon is disowned with `tally key rotate --disown` and the routers are restarted in turn while one of them stays off, the others forward, but seal and answer nothing until it is back or the operator runs `tally resume`.
+**State:** fixed.
 
-**Found by.** A tester, in the fix of [rotation-keeps-forgeries](rotation-keeps-forgeries.md).
+**Found by.** A tester.
 
-**How it showed.** A thief pardoned a convict, which was then switched off. After the rotation and the restarts, all five others held it convicted again, but stayed `catching_up`. Their alarms named it.
+**How it showed.** A thief pardoned a convict, which was then switched off. After the rotation and the restarts, all five others stayed `catching_up`.
 
-**Cause.** A router that erases a disowned record gives up its history. No neighbour can vouch for it: those that have restarted have none either, and the rest send the pardon that it refuses. So the mesh ends [as after a power cut](waits-for-the-operator.md).
+**Cause.** A router that erases a disowned record gives up its history, and no neighbour can vouch for it. So the mesh ended [as after a power cut](waits-for-the-operator.md).
 
-**What is left.** The router could keep its history. That was only weighed: a whole store also lets it go on numbering its own verdicts, of which it may just have erased some.
+**Fix.** A store that was whole until then has lost nothing true, so it need not wait for routers that are away. It has its history again once no router that it reaches has refused records for 3 s, which shows that all have restarted. It still numbers its own verdicts anew. To keep the history at once would let it seal beside routers that still hold the forgery.
 
-**Test.** `test_the_mesh_runs_on_when_a_pardon_is_disowned_and_a_router_is_off` in `test_rotation.py` is expected to fail. It also shows that `tally resume` ends the wait.
+**Test.** `test_the_mesh_runs_on_when_a_pardon_is_disowned_and_a_router_is_off` in `test_rotation.py`.
+
+**Cost.** A router that restarts again meanwhile has no proof of its store, and needs a neighbour to vouch.

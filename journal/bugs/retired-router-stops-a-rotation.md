@@ -1,10 +1,15 @@
-# retired-router-stops-a-rotation
+# retired-router-stops-a-rotation: a rotation waited for a router that was retired
 
-**State:** not reached.
-**Known issue:** If a retired router is still in a neighbour's certificate and all routers have restarted since, `tally key rotate` calls it out of touch, and needs `--despite-partition`.
+**State:** fixed.
 
-**How it showed.** A tester showed it on real routers, with a control that passes.
+**Found by.** A tester.
 
-**Cause.** By reading, `living_on` in cli/held_signatures.cc strikes out only routers whose certificate is held. That came with the fix of [rotation-in-a-partition](rotation-in-a-partition.md).
+**How it showed.** A retired router was still in a neighbour's certificate, and all routers had restarted since. `tally key rotate` called it out of touch.
 
-**Test.** [The tester's script](../../tests/finds/operator/retired-router-stops-a-rotation) is expected to fail. It has the steps.
+**Cause.** `living_on` struck out only routers whose certificate is held. That came with the fix of [rotation-in-a-partition](rotation-in-a-partition.md).
+
+**Fix.** It also strikes out one whose latest pardon the folder itself has signed with no new key. The pardon alone would not do: a router with a new key may just be off.
+
+**Test.** `test_a_rotation_does_not_wait_for_a_retired_router_whose_certificate_nobody_holds` in `test_stale_folder.py`.
+
+**Cost.** A backup from before the retirement cannot know, and needs `--despite-partition`.

@@ -14,4 +14,4 @@
 
 **Cost.** Each router must be restarted once after a theft: too much rests on a map that never loses a certificate, and a ledger that never loses a pardon.
 
-**Second reader.** The guide's steps, with restarts in turn, undid a forged pardon, retirement, ruling and higher `f`. A conviction came back also with the convict off, and after all had restarted under the forged pardon. But a router that is off [then stops all sealing](disowning-waits-for-all.md).
+**Second reader.** The guide's steps, with restarts in turn, undid a forged pardon, retirement, ruling and higher `f`. A conviction came back also with the convict off, and after all had restarted under the forged pardon. But a router that was off [then stopped all sealing](disowning-waits-for-all.md).

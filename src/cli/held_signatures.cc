@@ -28,16 +28,24 @@ RouterNames joined_on(const pb::Status& map, bool by_any_link) {
   return joined;
 }
 
-// One whose key is dead gets no link, so nothing that it alone holds is in force anywhere else.
-RouterNames living_on(const pb::Status& map, const Json& pardons) {
+// One whose key is dead gets no link, so nothing that it alone holds is in force anywhere else. Without its
+// certificate, only the folder knows whether its last pardon came with a new key.
+RouterNames living_on(const pb::Status& map, const Json& pardons, const wire::SignatureIds& retirements) {
+  std::vector<pb::Pardon> retired;
   std::map<uint32_t, uint32_t> first_alive;
   for (const Json& hex : pardons) {
     const auto says = wire::peek<pb::Pardon>(incident::signed_in(hex)).value_or(pb::Pardon());
     first_alive[says.router()] = std::max(first_alive[says.router()], says.generation());
+    if (retirements.contains(wire::signature_id(incident::signed_in(hex)))) retired.push_back(says);
   }
   RouterNames living = joined_on(map, /*by_any_link=*/true);
   for (const pb::KnownRouter& router : map.routers()) {
     if (router.generation() < first_alive[router.id()]) living.erase(router.name());
+  }
+  for (const pb::Pardon& says : retired) {
+    if (says.generation() == first_alive[says.router()] &&
+        std::ranges::count(map.routers(), says.name(), &pb::KnownRouter::name) == 0)
+      living.erase(says.name());
   }
   return living;
 }
@@ -45,6 +53,8 @@ RouterNames living_on(const pb::Status& map, const Json& pardons) {
 // One round of questions. A liar can add to the routers that are wanted, but take none away.
 class SignatureSurvey {
  public:
+  explicit SignatureSurvey(const wire::SignatureIds& retirements) : retirements_(retirements) {}
+
   // Returns the operator's key that it has. Safe from several threads.
   Json ask(const incident::Contact& router) {
     const pb::Status map = incident::status_in(router.client.status(/*full=*/true));
@@ -54,7 +64,8 @@ class SignatureSurvey {
     for (const char* kind : {"certificates", "pardons", "orders"}) {
       for (const Json& hex : reply.at(kind)) add(incident::signed_in(hex));
     }
-    wanted_.merge(living_on(map, reply.at("pardons")));
+    held_.convicts.merge(reply.value("convicts", wire::KeyNumbers()));
+    wanted_.merge(living_on(map, reply.at("pardons"), retirements_));
     if (!router.unproven_name.empty() || !router.shared_name.empty()) return its_key;
     heard_.insert(router.name);
     if (map.state() != "running") return its_key;
@@ -64,6 +75,7 @@ class SignatureSurvey {
   }
 
   HeldSignatures result(size_t needed) && {
+    held_.is_all_heard = reached_.size() <= held_.witnesses;
     for (const std::string& name : wanted_) {
       if (!heard_.contains(name) && reached_[name] < needed) held_.out_of_touch.push_back(name);
     }
@@ -77,6 +89,7 @@ class SignatureSurvey {
       held_.all.push_back(std::move(envelope));
   }
 
+  const wire::SignatureIds& retirements_;
   std::mutex mutex_;
   HeldSignatures held_;
   wire::SignatureIds seen_;
@@ -99,11 +112,11 @@ void require_known_keys(const incident::Answers& all, const std::filesystem::pat
 }  // namespace
 
 HeldSignatures ask_for_signatures(const Target& target, const std::filesystem::path& keys, const wire::OperatorKey& key,
-                                  size_t needed) {
+                                  size_t needed, const wire::SignatureIds& retirements) {
   const incident::Mesh mesh = target.whole_mesh(keys);
   const auto end = std::chrono::steady_clock::now() + 10s;  // for a router that is just restarting
   while (true) {
-    SignatureSurvey survey;
+    SignatureSurvey survey(retirements);
     const incident::Answers all = mesh.ask(std::bind_front(&SignatureSurvey::ask, &survey));
     HeldSignatures held = std::move(survey).result(needed);
     if (held.out_of_touch.empty() || held.witnesses < needed || std::chrono::steady_clock::now() > end) {
@@ -113,6 +126,21 @@ HeldSignatures ask_for_signatures(const Target& target, const std::filesystem::p
     }
     std::this_thread::sleep_for(1s);
   }
+}
+
+std::vector<pb::Signed> certificates_held_by(const incident::Mesh& mesh) {
+  std::mutex mutex;
+  std::set<std::string> seen;
+  std::vector<pb::Signed> all;
+  mesh.ask([&](const incident::Contact& router) {
+    const Json reply = router.client.call({{"command", "signed"}});
+    const std::scoped_lock lock(mutex);
+    for (const Json& hex : reply.at("certificates")) {
+      if (seen.insert(hex.get<std::string>()).second) all.push_back(incident::signed_in(hex));
+    }
+    return Json();
+  });
+  return all;
 }
 
 bool has_routers(const Target& target) try {

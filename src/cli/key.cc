@@ -83,24 +83,25 @@ void require_word_on_convictions(const KeyOptions& options) {
 
 // Of more than f routers, one is correct, and hides nothing.
 size_t routers_to_ask(const KeyFolder& folder) {
-  const auto members = folder.members();
-  if (members.empty()) return 0;
-  return std::min<size_t>(members.size(),
-                          std::ranges::max(members, {}, &pb::Certificate::serial)->max_compromised() + 1);
+  const pb::Certificate* newest = folder.newest();
+  return newest ? std::min<size_t>(folder.members().size(), newest->max_compromised() + 1) : 0;
 }
 
-std::vector<pb::Signed> held_by_enough_routers(const KeyOptions& options, const Target& target) {
-  const auto [key, needed] = [&] {  // the folder is not locked while routers are asked
+HeldSignatures held_by_enough_routers(const KeyOptions& options, const Target& target) {
+  const auto [key, needed, members, retirements] = [&] {  // the folder is not locked while routers are asked
     const KeyFolder folder = KeyFolder::without_secret(options.folder);
-    return std::pair(folder.key(), routers_to_ask(folder));
+    return std::tuple(folder.key(), routers_to_ask(folder), folder.members().size(), folder.retirements());
   }();
   HeldSignatures held;
   if (has_routers(target))
-    held = ask_for_signatures(target, options.folder, key, options.despite_partition ? 0 : needed);
-  if (held.witnesses < needed) {
+    held = ask_for_signatures(target, options.folder, key, options.despite_partition ? 0 : needed, retirements);
+  // A small mesh may not have that many left. It takes half of it, or one liar could say that it is alone.
+  const bool is_nobody_left = options.despite_partition && held.is_all_heard && 2 * held.witnesses >= members;
+  if (held.witnesses < needed && !is_nobody_left) {
     throw BadInput(fmt::format(
         "a rotation must keep all that routers hold, which a folder from a backup does not know. So it asks {} running "
-        "routers, and has heard {}; give a --socket for each, or --mesh. If you are sure that this folder has signed "
+        "routers, and has heard {}; give a --socket for each, or --mesh. If no more are running, and those are half of "
+        "the mesh, add --despite-partition. If you are sure that this folder has signed "
         "everything itself, add --offline",
         needed, held.witnesses));
   }
@@ -110,14 +111,19 @@ std::vector<pb::Signed> held_by_enough_routers(const KeyOptions& options, const 
         "there; add a --socket for each, or for {} routers on that side, or take the risk with --despite-partition",
         incident::in_words(held.out_of_touch), needed));
   }
-  return std::move(held.all);
+  return held;
 }
 
 // Prints what it has kept and disowned, or what the operator has yet to decide on.
-ListChange change_lists(const KeyOptions& options, std::vector<pb::Signed> held,
+ListChange change_lists(const KeyOptions& options, HeldSignatures held,
                         const std::function<ListChange(const Keeping&)>& action) try {
-  ListChange change =
-      action({{options.kept.begin(), options.kept.end()}, std::move(held), options.adopted, options.disowns_rest});
+  ListChange change = action({{options.kept.begin(), options.kept.end()},
+                              std::move(held.all),
+                              options.adopted,
+                              options.disowns_rest,
+                              options.despite_partition,
+                              options.is_offline,
+                              std::move(held.convicts)});
   std::ranges::for_each(change.in_words, print_line);
   return change;
 } catch (const UnknownSignatures& unknown) {
@@ -130,7 +136,7 @@ void rotate_key(const KeyOptions& options, const Target& target) {
   std::optional<bool> wants_passphrase;
   if (options.has_passphrase || options.has_no_passphrase) wants_passphrase = options.has_passphrase;
   const ListChange change = change_lists(
-      options, options.is_offline ? std::vector<pb::Signed>() : held_by_enough_routers(options, target),
+      options, options.is_offline ? HeldSignatures() : held_by_enough_routers(options, target),
       [&](const Keeping& keeping) { return rotate_operator_key(options.folder, keeping, wants_passphrase); });
   print_line("The operator has a new key.");
   print_hand_out(options, change);
@@ -139,10 +145,10 @@ void rotate_key(const KeyOptions& options, const Target& target) {
 }
 
 void keep_old_signatures(const KeyOptions& options, const Target& target) {
-  std::vector<pb::Signed> held;
+  HeldSignatures held;
   if (options.kept.empty()) {
     const wire::OperatorKey key = KeyFolder::public_key_of(LockedFolder(options.folder));
-    held = ask_for_signatures(target, options.folder, key).all;
+    held = ask_for_signatures(target, options.folder, key);
   }
   const ListChange change = change_lists(options, std::move(held), std::bind_front(keep_signatures, options.folder));
   change.in_words.empty() ? print_line("All of that counts already.") : print_hand_out(options, change);

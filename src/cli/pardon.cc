@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include "cli/commands.h"
+#include "cli/held_signatures.h"
 #include "cli/incident/lapses.h"
 #include "cli/incident/map.h"
 #include "cli/incident/reach.h"
@@ -12,6 +13,7 @@
 #include "cli/target.h"
 #include "operator/bad_input.h"
 #include "operator/key_files.h"
+#include "operator/key_folder.h"
 #include "operator/keygen.h"
 #include "operator/shown_name.h"
 #include "wire/signed.h"
@@ -232,6 +234,8 @@ void pardon_deployed(const PardonRequest& request, incident::Mesh mesh, const in
   const uint32_t blamed = generation_blamed(gravest, request.router, mesh, accounts);
   if (generation < blamed)
     throw BadInput(request.keys, "this folder is older than the last pardon of " + request.router + "; use the latest");
+  const std::vector<pb::Signed> held = certificates_held_by(mesh);
+  KeyFolder::without_secret(request.keys).require_no_later_terms(held);
   Ruling ruling = ruling_in(request, request.keys, accounts);
   std::erase_if(ruling.lifted, [&](const std::string& name) {
     return name == request.router || !can_sign_for(name, request.keys, accounts);

@@ -114,6 +114,16 @@ std::map<std::string, uint32_t> read_pardoned(const fs::path& folder) {
   return pardoned;
 }
 
+// Less what changes with no edit of its own entry in the mesh file.
+std::string terms_in(pb::Certificate certificate) {
+  certificate.clear_serial();
+  certificate.clear_identity();
+  certificate.clear_next_id();
+  certificate.clear_mesh_size();
+  certificate.clear_founded();
+  return certificate.SerializeAsString();
+}
+
 }  // namespace
 
 bool KeyFolder::is_new(const fs::path& path) {
@@ -204,6 +214,41 @@ std::vector<const pb::Certificate*> KeyFolder::members() const {
   return all;
 }
 
+const pb::Certificate* KeyFolder::newest() const {
+  const auto all = members();
+  return all.empty() ? nullptr : std::ranges::max(all, {}, &pb::Certificate::serial);
+}
+
+wire::SignatureIds KeyFolder::retirements() const {
+  const wire::SignatureIds own = noted();
+  wire::SignatureIds ids;
+  for (const auto& [name, certificate] : issued_) {
+    pb::Pardon last;
+    last.set_name(name);
+    last.set_generation(pardoned(name));
+    pb::Signed envelope;
+    if (certificate.generation() < last.generation() && envelope.ParseFromString(read_file(pardon_file(last))) &&
+        own.contains(wire::signature_id(envelope)))
+      ids.insert(wire::signature_id(envelope));
+  }
+  return ids;
+}
+
+void KeyFolder::require_no_later_terms(const std::vector<pb::Signed>& held) const {
+  for (const pb::Signed& envelope : held) {
+    const auto theirs = wire::peek<pb::Certificate>(envelope);
+    if (!theirs || !issued_.contains(theirs->name())) continue;
+    const pb::Certificate& own = issued_.at(theirs->name());
+    if (theirs->id() != own.id() || theirs->serial() <= own.serial() || has_left(own) ||
+        terms_in(*theirs) == terms_in(own) || !key_.has_signed(envelope, *pb::Certificate::descriptor()))
+      continue;
+    throw BadInput(path(), fmt::format("this folder is older than the certificate of {} that the routers hold, and "
+                                       "could certify old links and prefixes again; use the latest folder, or copy in "
+                                       "the routers' files and run `tally keygen` with the latest mesh file",
+                                       own.name()));
+  }
+}
+
 fs::path KeyFolder::pardon_file(const pb::Pardon& pardon) const {
   const fs::path name = pardon.generation() == 0 ? fmt::format("convictions.{}.pardon", pardon.epoch())
                                                  : fmt::format("{}-{}.pardon", pardon.name(), pardon.generation());
@@ -271,12 +316,30 @@ void KeyFolder::note_certificate(const pb::Signed& envelope) {
   newly_certified_.emplace(to_hex(as_bytes(says.key())), says.name(), says.generation());
 }
 
+// Only whole notes can tell that a signature is not this folder's.
+void KeyFolder::note_present_certificate(const std::string& router) {
+  if (!has_whole_notes(path())) return note_certificate(envelope_of(router));
+  const pb::Certificate& says = issued_to(router);
+  found_.merge(signatures_of_certificate(envelope_of(router)));
+  newly_certified_.emplace(to_hex(as_bytes(says.key())), says.name(), says.generation());
+}
+
+void KeyFolder::put_ids(const char* file, const wire::SignatureIds& ids) {
+  std::string text;
+  for (const crypto::Digest& id : ids) text += to_hex(id) + "\n";
+  files_.put(path() / file, std::move(text));
+}
+
 void KeyFolder::commit() {
-  if (wire::SignatureIds all = noted(); begins_notes_ || !std::ranges::includes(all, to_note_)) {
-    all.merge(to_note_);
-    std::string text;
-    for (const crypto::Digest& id : all) text += to_hex(id) + "\n";
-    files_.put(path() / "signed", std::move(text));
+  wire::SignatureIds own = noted();
+  if (begins_notes_ || !std::ranges::includes(own, to_note_)) {
+    own.merge(to_note_);
+    put_ids("signed", own);
+  }
+  std::erase_if(found_, [&](const crypto::Digest& id) { return own.contains(id) || key_.kept().contains(id); });
+  if (wire::SignatureIds all = copied(); !std::ranges::includes(all, found_)) {
+    all.merge(found_);
+    put_ids("copied", all);
   }
   if (CertifiedKeys all = certified(); !std::ranges::includes(all, newly_certified_)) {
     all.merge(newly_certified_);
@@ -287,9 +350,9 @@ void KeyFolder::commit() {
   files_.commit();
 }
 
-wire::SignatureIds KeyFolder::noted() const {
+wire::SignatureIds KeyFolder::ids_in(const char* file) const {
   wire::SignatureIds all;
-  read_notes(path() / "signed", [&](const std::string& line) {
+  read_notes(path() / file, [&](const std::string& line) {
     const auto id = wire::public_key(from_hex(line).value_or(""));  // which is as long
     if (id) all.insert(all.end(), *id);
     return id.has_value();

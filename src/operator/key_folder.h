@@ -3,6 +3,7 @@
 //   operator.key, operator.pub
 //   operator.key.retired-N    after a rotation, until the operator deletes it
 //   signed    the id of each signature of this key's, which a rotation will keep
+//   copied    the ids of certificates that were found here, and signed elsewhere: by a later folder, or by a thief
 //   certified    each router's key that it has certified, with the name and the generation
 //   routers/NAME/{tallyd.yaml, operator.pub, router.cert}    to be copied to that router
 //   routers/NAME/router.key    likewise, unless the router has made its own. It may be deleted here
@@ -55,6 +56,10 @@ class KeyFolder {
   bool has_left(const pb::Certificate& router) const;
   // Those that have neither left nor been retired.
   std::vector<const pb::Certificate*> members() const;
+  // The latest of theirs, which has the mesh's present k and f. Null if there is none.
+  const pb::Certificate* newest() const;
+  // The pardons that it has signed for routers to which it gave no new key.
+  wire::SignatureIds retirements() const;
   // The generation before which all its keys are dead. It is past the certificate's if that has come from a backup.
   uint32_t pardoned(const std::string& router) const;
 
@@ -62,6 +67,9 @@ class KeyFolder {
   void require_certificate(const std::string& router) const;
   // Another name makes another router, whose key would be written over this one's.
   void require_own_home(const std::string& router) const;
+
+  // A folder cannot know that it is a backup, but later terms in the certificates that routers hold show it.
+  void require_no_later_terms(const std::vector<pb::Signed>& held) const;
 
   // The router that had this key, if a pardon has revoked it. With the signer, it also finds a key that `certified`
   // lacks.
@@ -71,7 +79,10 @@ class KeyFolder {
   const crypto::SecretKey& signer();
   void note(const pb::Signed& envelope) { to_note_.insert(wire::signature_id(envelope)); }
   void note_certificate(const pb::Signed& envelope);
-  wire::SignatureIds noted() const;
+  // For the one that is in its home, which may have been copied in.
+  void note_present_certificate(const std::string& router);
+  wire::SignatureIds noted() const { return ids_in("signed"); }
+  wire::SignatureIds copied() const { return ids_in("copied"); }
   // For a key that is new. One of release 0.1.0 has signed things before any was noted.
   void begin_notes();
 
@@ -85,6 +96,8 @@ class KeyFolder {
   using CertifiedKeys = std::set<std::tuple<std::string, std::string, uint32_t>>;  // key in hex, name, generation
 
   CertifiedKeys certified() const;
+  wire::SignatureIds ids_in(const char* file) const;
+  void put_ids(const char* file, const wire::SignatureIds& ids);
 
   LockedFolder files_;
   wire::OperatorKey key_;
@@ -93,6 +106,7 @@ class KeyFolder {
   std::map<std::string, uint32_t> pardoned_;
   std::optional<crypto::SecretKey> signer_;
   wire::SignatureIds to_note_;
+  wire::SignatureIds found_;
   CertifiedKeys newly_certified_;
   bool begins_notes_ = false;
   mutable std::optional<std::pair<CertifiedKeys, wire::SignatureIds>> notes_;  // as read by revoked_from()

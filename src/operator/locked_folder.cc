@@ -41,6 +41,12 @@ LockedFolder::LockedFolder(fs::path path)
 }
 
 void LockedFolder::put(const fs::path& file, std::string contents, bool owner_only) {
+  if (owner_only && fs::is_symlink(file)) {
+    throw BadInput(file,
+                   "this is a symbolic link, but a key is written only into the folder itself. Nothing has changed. "
+                   "Move the whole folder to where the key is kept, with the key in place of the link; or if the key "
+                   "is lost, remove the link");
+  }
   steps_.push_back({{inner_name(file)}, std::move(contents), owner_only});
 }
 

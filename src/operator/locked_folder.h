@@ -19,6 +19,7 @@ class LockedFolder {
   const std::filesystem::path& path() const { return path_; }
 
   // These only plan. Each path begins with path().
+  // A secret may not replace a link: it is meant to stay off this disk, and even the record would put it there.
   void put(const std::filesystem::path& file, std::string contents, bool owner_only = false);
   // Long ones share one file where they can, or their bytes might grow with the square of the mesh.
   void put_copies(const std::vector<std::filesystem::path>& files, std::string contents);

@@ -73,10 +73,14 @@ crypto::Secret read_operator_secret(const fs::path& file) {
   // One command may sign twice, and the passphrase may come down a pipe.
   static std::map<decltype(LockedKey::box), crypto::Secret> unlocked;
   if (unlocked.contains(key->box)) return unlocked.at(key->box);
-  const std::string passphrase = ask_for_passphrase("TALLY_PASSPHRASE_FILE", "Passphrase of " + file.string() + ": ");
+  const std::string passphrase =
+      with_plain_lines(ask_for_passphrase("TALLY_PASSPHRASE_FILE", "Passphrase of " + file.string() + ": "));
   crypto::Secret seed;
-  if (crypto_secretbox_open_easy(seed.data(), key->box.data(), key->box.size(), key->nonce.data(),
-                                 stretch(passphrase, *key).data()) != 0)
+  const auto opens = [&](const std::string& words) {
+    return crypto_secretbox_open_easy(seed.data(), key->box.data(), key->box.size(), key->nonce.data(),
+                                      stretch(words, *key).data()) == 0;
+  };
+  if (!opens(passphrase) && !opens(kByteOrderMark + passphrase))  // release 0.2.0 took a file's mark for a part of it
     throw BadInput(file, "that is not its passphrase");
   if (crypto::SecretKey(seed).public_key() != key->public_key)
     throw BadInput(file, 1, "this key is damaged; put back a copy");
@@ -85,7 +89,8 @@ crypto::Secret read_operator_secret(const fs::path& file) {
 
 std::string ask_for_new_passphrase() {
   const char* const variable = "TALLY_NEW_PASSPHRASE_FILE";
-  std::string passphrase = ask_for_passphrase(variable, "New passphrase: ");
+  std::string passphrase = with_plain_lines(ask_for_passphrase(variable, "New passphrase: "));
+  if (is_wide_text(passphrase)) throw BadInput("the new passphrase is UTF-16, or no text; save it as UTF-8");
   if (passphrase.empty()) throw BadInput("the new passphrase is empty; nothing has changed");
   if (!std::getenv(variable) && ask_for_passphrase(variable, "Again: ") != passphrase)
     throw BadInput("the two passphrases differ; nothing has changed");

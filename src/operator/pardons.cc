@@ -91,15 +91,14 @@ void require_unused(const crypto::PublicKeys& keys, KeyFolder& folder) {
 // The certificate of a router that is not in the mesh file has not followed it, and routers obey the highest f in any.
 // Its prefixes may be another's by now. The keygen that links it again gives it its own.
 pb::Certificate with_present_terms(pb::Certificate old, const KeyFolder& folder) {
-  const auto members = folder.members();
-  if (members.empty()) return old;
-  const pb::Certificate& newest = *std::ranges::max(members, {}, &pb::Certificate::serial);
+  const pb::Certificate* newest = folder.newest();
+  if (!newest) return old;
   const bool has_other_terms =
-      old.max_adjacent() != newest.max_adjacent() || old.max_compromised() != newest.max_compromised();
+      old.max_adjacent() != newest->max_adjacent() || old.max_compromised() != newest->max_compromised();
   if (!folder.has_left(old) && !has_other_terms) return old;
-  old.set_max_adjacent(newest.max_adjacent());
-  old.set_max_compromised(newest.max_compromised());
-  old.set_mesh_size(newest.mesh_size());
+  old.set_max_adjacent(newest->max_adjacent());
+  old.set_max_compromised(newest->max_compromised());
+  old.set_mesh_size(newest->mesh_size());
   if (folder.has_left(old)) old.clear_prefixes();
   return old;
 }
@@ -131,7 +130,7 @@ Replacement replace_key(const fs::path& path, const std::string& router, const R
   old.set_generation(generation);
   const pb::Signed envelope = rekey_certificate(old, *keys, folder.signer());
   Replacement made = sign_pardon(folder, wire::peek<pb::Certificate>(envelope).value(), ruling);
-  folder.note_certificate(folder.envelope_of(router));
+  folder.note_present_certificate(router);
   folder.note_certificate(envelope);
   LockedFolder& files = folder.files();
   public_half.empty() ? files.put(key_file, private_key_text(seed), /*owner_only=*/true) : files.remove(key_file);

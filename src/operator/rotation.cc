@@ -6,33 +6,69 @@
 #include "operator/key_files.h"
 #include "operator/key_folder.h"
 #include "operator/operator_secret.h"
-#include "operator/roster_file.h"
 
 namespace tallymesh {
 namespace {
 
 namespace fs = std::filesystem;
 
-// A folder of an earlier release has noted nothing, and one from a backup not everything.
-wire::SignatureIds signatures_in(const KeyFolder& folder) {
-  wire::SignatureIds ids = folder.noted();
+// Its certificates and pardons.
+std::map<fs::path, pb::Signed> signed_files_in(const KeyFolder& folder) {
+  std::map<fs::path, pb::Signed> files;
   const auto add = [&](const fs::path& file) {
     pb::Signed envelope;
     if (fs::is_regular_file(file) && envelope.ParseFromString(read_file(file)))
-      ids.insert(wire::signature_id(envelope));
+      files.emplace(file, std::move(envelope));
   };
-  for (const auto& [name, certificate] : folder.issued())
-    ids.merge(signatures_of_certificate(folder.envelope_of(name)));
   std::error_code absent;
+  for (const fs::path& home : fs::directory_iterator(folder.path() / "routers", absent)) add(home / "router.cert");
   for (const fs::path& file : fs::directory_iterator(folder.path() / "pardons", absent)) {
     if (file.extension() == ".pardon") add(file);
   }
-  fs::path last;
-  for (const auto& [name, certificate] : folder.issued()) {
-    if (const fs::path roster = folder.home(name) / kRosterFile; !fs::equivalent(roster, last, absent))
-      add(last = roster);
+  return files;
+}
+
+// A file that the notes lack was copied in, perhaps from a router that a thief has certified. So it is decided on like
+// all else that routers hold, unless the notes have gaps or the operator vouches for the folder.
+Keeper keeper_for(const wire::OperatorKey& next, const KeyFolder& folder, Keeping keeping) {
+  const bool is_all_own = keeping.is_offline || !KeyFolder::has_whole_notes(folder.path());
+  const auto files = signed_files_in(folder);
+  wire::SignatureIds own = folder.noted();
+  if (is_all_own) own.merge(folder.copied());
+  for (const auto& [file, envelope] : files) {
+    if (!is_all_own) {
+      keeping.held.push_back(envelope);
+    } else if (file.extension() == ".cert") {
+      own.merge(signatures_of_certificate(envelope));
+    } else {
+      own.insert(wire::signature_id(envelope));
+    }
   }
-  return ids;
+  Keeper keeper(next.keeping(std::move(own)).disowning(folder.key().disowned()), keeping);
+  const wire::OperatorKey key = keeper.key();
+  for (const auto& [file, envelope] : files) {
+    if (key.disowned().contains(wire::signature_id(envelope)))
+      throw BadInput(file,
+                     "this was copied in, and would be disowned. Nothing has changed. Put back the backup's file, or "
+                     "remove what the backup lacks, and run this again");
+  }
+  return keeper;
+}
+
+// Evidence that a pardon has voided is not passed on, so a correct router with a later disk lacks it. A folder that
+// has not signed the pardon may not have signed the certificates in that evidence either.
+void require_pardoned_evidence(const Keeper& keeper, const Keeping& keeping) {
+  if (keeping.may_lack_evidence || !keeping.files.empty()) return;
+  for (const pb::Signed& envelope : keeper.pardons()) {
+    const pb::Pardon pardon = wire::peek<pb::Pardon>(envelope).value_or(pb::Pardon());
+    const auto convict = pardon.upheld().find(pardon.router());
+    if (convict == pardon.upheld().end() || keeping.convicts.contains({convict->first, convict->second})) continue;
+    throw BadInput(
+        fmt::format("no router that was asked has the evidence on which {} was convicted before its pardon, so a "
+                    "rotation could spoil that file. Nothing has changed. Add a --socket for a router that has kept "
+                    "its disk since, or give the file to --keep, or take the risk with --despite-partition",
+                    pardon.name()));
+  }
 }
 
 // The folder also learns from what it keeps, so that it hands out no key that those pardons have revoked.
@@ -71,8 +107,8 @@ ListChange rotate_operator_key(const fs::path& path, const Keeping& keeping, std
   std::vector<crypto::PublicKey> retired = old.retired();
   retired.push_back(old.current());
   const crypto::Secret seed = fresh_secret();
-  const wire::OperatorKey next(crypto::SecretKey(seed).public_key(), retired, signatures_in(folder));
-  const Keeper keeper(next.keeping(old.kept()).disowning(old.disowned()), keeping);
+  const Keeper keeper = keeper_for({crypto::SecretKey(seed).public_key(), retired, old.kept()}, folder, keeping);
+  require_pardoned_evidence(keeper, keeping);
   const bool is_to_be_locked = wants_passphrase.value_or(!fs::exists(secret) || is_locked(secret));
   if (fs::exists(secret)) {
     folder.files().put(path / fmt::format("operator.key.retired-{}", retired.size()), read_file(secret),

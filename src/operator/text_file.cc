@@ -10,7 +10,7 @@ namespace tallymesh {
 
 std::string with_plain_lines(std::string text) {
   if (is_wide_text(text)) return text;
-  return absl::StrReplaceAll(absl::StripPrefix(text, "\xef\xbb\xbf"), {{"\r\n", "\n"}, {"\r", "\n"}});
+  return absl::StrReplaceAll(absl::StripPrefix(text, kByteOrderMark), {{"\r\n", "\n"}, {"\r", "\n"}});
 }
 
 std::string read_text_file(const std::filesystem::path& file) {

@@ -3,7 +3,6 @@ import re
 import shutil
 
 from key_folders import certificate_in
-from known_bug import known_bug
 from labs import rows, tally, wait_until
 from namespaces import needs_root
 from plain_mesh import ask
@@ -190,11 +189,7 @@ def test_the_mesh_runs_on_when_a_pardon_is_disowned_and_a_router_is_off(mesh: Sm
     hand_out(mesh)
     for name in "abcdey":
         restart(mesh, name)
-    wait_until(lambda: mesh.status("y")["state"] == "running" or "tally resume" in alarms(mesh, "y"))
-    by_itself = mesh.status("y")["state"]
-    wait_until(lambda: tally("resume", *mesh.sockets("a"), check=False) and mesh.status("y")["state"] == "running")
-    with known_bug("disowning-waits-for-all"):
-        assert by_itself == "running"
+    await_running(mesh, "abcdey")
 
 
 def test_the_code_of_a_list_adopts_nothing_that_was_signed_after_it_was_shown(mesh: SmallMesh):  # noqa: F811

@@ -1,0 +1,111 @@
+"""What a thief's signature has done to a router's store is undone with it."""
+import json
+import shutil
+
+from labs import tally, wait_until
+from plain_mesh import ask
+from small_mesh import NAMES, SmallMesh, mesh  # noqa: F401 (a fixture)
+from test_lapsed import await_lapsed, convict_y, pardon_x_without_knowing_of_y
+from test_rotation import (alarms, avoided, await_running, certify_another_cost, hand_out, other_copy, restart,
+                           rotate)
+
+
+def disown_and_restart(mesh: SmallMesh) -> None:
+    done = rotate(mesh, "--disown", "--despite-partition")
+    assert done.returncode == 0, done.stderr
+    for name in sorted(mesh.processes):
+        mesh.install(name)
+
+
+def lapse_y(mesh: SmallMesh) -> None:
+    convict_y(mesh)
+    pardon_x_without_knowing_of_y(mesh)
+    await_lapsed(mesh, "lapsed:y")
+
+
+def test_a_forgery_that_was_copied_into_the_folder_is_not_taken_for_the_folders_own(mesh: SmallMesh) -> None:
+    backup = shutil.copytree(mesh.keys / "routers", mesh.folder / "backup")
+    certify_another_cost(mesh, other_copy(mesh))
+    for name in "cd":
+        shutil.copy(mesh.folder / name / "router.cert", mesh.keys / "routers" / name)
+    tally("keygen", mesh.folder / "costly.yaml", "--out", mesh.keys)
+    listed = rotate(mesh)
+    assert listed.returncode == 2 and "the certificate of c" in listed.stdout
+    refusal = rotate(mesh, "--disown")
+    assert refusal.returncode == 2 and "c/router.cert" in refusal.stderr
+    shutil.copytree(backup, mesh.keys / "routers", dirs_exist_ok=True)
+    assert "disowned: the certificate of c" in rotate(mesh, "--disown").stdout
+
+
+def test_a_conviction_comes_back_with_true_certificates_in_place_of_disowned_ones(mesh: SmallMesh) -> None:
+    certify_another_cost(mesh, other_copy(mesh))
+    mesh.plant("bc", "dc", "xc")
+    mesh.await_blame("convicted:c", at="abdexy")
+    disown_and_restart(mesh)
+    mesh.await_blame("convicted:c", at="abdexy")
+    restart(mesh, "a", wiped=True)
+    mesh.await_blame("convicted:c", at="a")
+
+
+def test_the_conviction_of_a_forged_key_leaves_no_lapse_for_the_next_true_one(mesh: SmallMesh) -> None:
+    stolen = other_copy(mesh)
+    tally("keygen", "--replace", "y", "--out", stolen)
+    tally("pardon", "--file", stolen / "pardons/y-2.pardon", *mesh.sockets("a"))
+    shutil.copytree(stolen / "routers/y", mesh.folder / "y", dirs_exist_ok=True)
+    convict_y(mesh)
+    disown_and_restart(mesh)
+    await_running(mesh, NAMES)
+    assert [name for name in "abcd" if mesh.status(name)["lapsed"]] == []
+
+
+def test_a_lapse_is_back_when_the_pardon_that_lifted_it_is_disowned_and_can_be_lifted_again(mesh: SmallMesh) -> None:
+    lapse_y(mesh)
+    tally("pardon", "--lift", "y", "--keys", other_copy(mesh), *mesh.sockets("a"))
+    await_lapsed(mesh)
+    disown_and_restart(mesh)
+    await_running(mesh, NAMES)
+    await_lapsed(mesh, "lapsed:y")
+    tally("pardon", "--lift", "y", *mesh.sockets("a"))
+    await_lapsed(mesh)
+
+
+def test_a_lapse_is_back_when_the_pardon_that_killed_its_key_is_disowned(mesh: SmallMesh) -> None:
+    lapse_y(mesh)
+    stolen = other_copy(mesh)
+    tally("keygen", "--replace", "y", "--out", stolen)
+    ask(mesh.socket("d"), "pardon", pardon=(stolen / "pardons/y-2.pardon").read_bytes().hex())
+    await_lapsed(mesh)
+    disown_and_restart(mesh)
+    await_lapsed(mesh, "lapsed:y")
+    assert "damaged" not in alarms(mesh, "a")
+
+
+def test_a_disowned_f_ends_though_the_router_that_had_it_is_off(mesh: SmallMesh) -> None:
+    convict_y(mesh)
+    stolen, file = other_copy(mesh), mesh.folder / "thief.yaml"
+    plan = json.loads((mesh.folder / "mesh.yaml").read_text())
+    file.write_text(json.dumps(plan | {"protocol": {"max_compromised": 32}}))
+    tally("keygen", file, "--out", stolen, "--no-convictions")
+    shutil.copy(stolen / "routers/e/router.cert", mesh.folder / "e")
+    restart(mesh, "e")
+    await_lapsed(mesh, "lapsed:y")
+    mesh.kill("e")
+    disown_and_restart(mesh)
+    await_running(mesh, "abcd")
+    mesh.await_blame("convicted:y")
+
+
+def test_an_order_is_back_when_those_that_replaced_it_are_disowned_unless_it_was_undone(mesh: SmallMesh) -> None:
+    stolen = other_copy(mesh)
+    for words in (["d"], ["e"], ["e", "--undo"]):
+        tally("avoid", *words, *mesh.sockets(*NAMES))
+    for words in (["d", "--for", "1h"], ["d", "--undo"], ["e"]):
+        tally("avoid", *words, "--keys", stolen, *mesh.sockets(*NAMES))
+    assert rotate(mesh, "--disown").returncode == 0
+    mesh.kill("b")
+    hand_out(mesh)
+    assert avoided(mesh, "a") == {"d"}
+    for name in NAMES:
+        mesh.kill(name)
+    mesh.start("b")
+    wait_until(lambda: avoided(mesh, "b") == {"d"})

@@ -1,0 +1,54 @@
+"""Where the operator's key lies, and how its passphrase was saved."""
+import os
+from pathlib import Path
+
+import pytest
+from labs import tally
+from nacl.pwhash import argon2id
+from nacl.secret import SecretBox
+from nacl.signing import SigningKey
+
+KEY = Path("mesh/operator.key")
+
+
+@pytest.fixture(autouse=True)
+def folder(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.chdir(tmp_path)
+    monkeypatch.setenv("TALLY_NEW_PASSPHRASE_FILE", "saved")
+    monkeypatch.setenv("TALLY_PASSPHRASE_FILE", "typed")
+    for name in ("saved", "typed"):
+        Path(name).write_text("open sesame\n")
+    Path("mesh.yaml").write_text("routers: [{name: a, address: 192.0.2.1}, {name: b, address: 192.0.2.2}]\n"
+                                 "links: [{ends: [a, b]}]\n")
+    tally("keygen", "mesh.yaml")
+
+
+@pytest.mark.parametrize("command", ["passphrase", "rotate --offline"])
+def test_no_key_is_written_in_place_of_a_link(command: str) -> None:
+    KEY.symlink_to(KEY.rename("on-a-stick").absolute())
+    refusal = tally("key", *command.split(), check=False)
+    assert refusal.returncode == 2 and "symbolic link" in refusal.stderr
+    assert KEY.is_symlink() and list(KEY.parent.glob("*operator.key*")) == [KEY]
+
+
+def test_a_byte_order_mark_is_no_part_of_a_passphrase() -> None:
+    Path("saved").write_text("open sesame\r\n", encoding="utf-8-sig")
+    tally("key", "passphrase")
+    assert tally("key", "passphrase", "--remove", check=False).returncode == 0
+
+
+def test_a_new_passphrase_in_utf_16_is_refused() -> None:
+    Path("saved").write_text("open sesame\r\n", encoding="utf-16")
+    assert "UTF-16" in tally("key", "passphrase", check=False).stderr
+
+
+@pytest.mark.parametrize("encoding", ["utf-8", "utf-8-sig"])
+def test_a_key_that_was_locked_with_the_mark_still_opens(encoding: str) -> None:
+    bare, salt, nonce = KEY.read_text(), os.urandom(16), os.urandom(24)
+    seed = bytes.fromhex(bare)
+    secret = argon2id.kdf(32, "open sesame".encode("utf-8-sig"), salt, opslimit=3, memlimit=256 << 20)
+    fields = bytes(SigningKey(seed).verify_key), salt, nonce, SecretBox(secret).encrypt(seed, nonce).ciphertext
+    KEY.write_text(" ".join(["locked-1", *(field.hex() for field in fields)]))
+    Path("typed").write_text("open sesame\n", encoding=encoding)
+    tally("key", "passphrase", "--remove")
+    assert KEY.read_text() == bare
