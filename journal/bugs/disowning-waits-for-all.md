@@ -8,7 +8,7 @@
 
 **Cause.** A router that erases a disowned record gives up its history, and no neighbour can vouch for it. So the mesh ended [as after a power cut](waits-for-the-operator.md).
 
-**Fix.** A store that was whole until then has lost nothing true, so it need not wait for routers that are away. It has its history again once no router that it reaches has refused records for 3 s, which shows that all have restarted. It still numbers its own verdicts anew. To keep the history at once would let it seal beside routers that still hold the forgery.
+**Fix.** A store that was whole until then has lost nothing true, so it need not wait for routers that are away. It has its history again once no router that it reaches has refused records for 3 s, which shows that all have restarted. If it has itself been in doubt over refused records, it must reach over half of the mesh. It still numbers its own verdicts anew, and vouches only as after any absence. The Spin model does not cover this rule. To keep the history at once would let it seal beside routers that still hold the forgery.
 
 **Test.** `test_the_mesh_runs_on_when_a_pardon_is_disowned_and_a_router_is_off` in `test_rotation.py`.
 

@@ -82,20 +82,25 @@ void History::poll() {
     if (absence_.lasts() && (has_heard_all() || absence_.has_heard_most_histories(island_, mesh_size()))) catch_up();
     return;
   }
-  if (refusals_.may_lack_verdicts()) return unrefused_at_.reset();
-  if (lacks_only_forgeries_ && is_island_rid_of_forgeries()) return catch_up();
+  if (lacks_only_forgeries_ && is_island_rid_of_forgeries()) {
+    refusals_.overrule();
+    ledger_.set_has_history();
+    return on_absence();  // as any whole store, it may not vouch yet
+  }
+  if (refusals_.may_lack_verdicts()) return;
   if (!waiting_since_) waiting_since_ = clock_.now();
   obstacle_ = find_obstacle();
   if (obstacle_ != Obstacle::kNone) return alarm_if_overdue();
   if (has_heard_all()) catch_up();
 }
 
-// A router that has yet to restart still seals by them, and a neighbour that has restarted refuses its records.
+// A router that has yet to restart still seals by them, and a neighbour that has restarted refuses its records. A
+// doubt that those have left must not end just because their senders are cut off.
 bool History::is_island_rid_of_forgeries() {
   const auto is_here = [&](const auto& link) { return std::ranges::binary_search(island_, link.first); };
   if (!unrefused_at_ || std::ranges::any_of(topology_.refused(), is_here))
     unrefused_at_ = clock_.now() + limits::kDelta * 1s + routing::crossing_time(topology_, self_.id());
-  return clock_.now() >= *unrefused_at_;
+  return clock_.now() >= *unrefused_at_ && (!refusals_.may_lack_verdicts() || 2 * island_.size() > mesh_size());
 }
 
 std::vector<RouterId> History::behind_refusals() const {

@@ -3,6 +3,7 @@
 // Its ledger has the mesh's history if the store is proven whole, or once it has levelled with a neighbour that
 // vouches. When none does, as after a power cut, any of those that are away may hold what the rest have lost. So the
 // history begins anew only when nobody is left to ask, or on the operator's word. model/history.pml checks this rule.
+// A store that was whole but for disowned records gets its history back once the routers it reaches are rid of them.
 //
 // With a history it still does not vouch after an absence (absence.h), and does none of the three while records are
 // refused on their way to it (refusals.h).
@@ -39,7 +40,7 @@ class History {
   // After the ledger's.
   void load(const std::map<std::string, std::string>& stored);
   // The store was whole until this start erased what is disowned. So no router that is away has anything that it lost.
-  void on_only_forgeries_lost() { lacks_only_forgeries_ = true; }
+  void on_only_forgeries_lost() { lacks_only_forgeries_ = !refusals_.has_note(); }
   void open(RouterId neighbor) { refusals_.open(neighbor); }
   // Its neighbours may have gone on without it.
   void on_absence();

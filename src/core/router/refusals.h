@@ -35,6 +35,8 @@ class Refusals {
   void poll(bool was_absent, bool has_heard_all);
 
   bool may_lack_verdicts() const { return is_in_doubt_; }
+  // The disk says that it may.
+  bool has_note() const { return has_note_; }
   // Whether a neighbour that has sent nothing of that kind vouches for its ledger.
   bool has_voucher() const;
   // The neighbours whose records it refuses.
