@@ -166,5 +166,5 @@ The two edits for Clang's sanitizers (7d976a90) lose nothing: `lure_test.cc` lea
 | checks without a line | Two runs could break any of four checks, for no named bug. Now only "traffic keeps flowing", by a line that lays it to [starving-streams](bugs/starving-streams.md) |
 | `seed-16002324` | A stream starves on 2 of 120 seeds, as at a01601c2. On seeds 8 and 11 it begins when the `lossy` verdict moves all traffic to links of 0.12 Mbit/s |
 | random 771203116 | Two attackers advertise a link that is down. One packet is lost as the ingress leaves it, later than the check excuses. It fails on 4 of 30 seeds, and on 17 of 60 at a01601c2 |
-| random 771203218 | [waits-for-the-operator](bugs/waits-for-the-operator.md), by its alarm, but on 30 of 30 seeds, and on none of 20 at a01601c2. A router with an old disk has one correct neighbour, which has restarted with its store whole. That one seals, but does not vouch while an attacker keeps the other half of the mesh away |
+| random 771203218 | [waits-for-the-operator](bugs/waits-for-the-operator.md), by its alarm, but on 30 of 30 seeds, and on none of 20 at a01601c2. A router with an old disk has one correct neighbour, which has restarted with its store whole. That one seals, but does not vouch while an attacker keeps the other half of the mesh away. [The wait is needed](bugs/waits-for-the-operator.md#beside-a-router-that-has-only-restarted) |
 | random 771203879 | [needless-congested](bugs/needless-congested.md): an old disk beside an attacker. It holds on 30 other seeds |

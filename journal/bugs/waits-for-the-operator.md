@@ -1,7 +1,7 @@
 # waits-for-the-operator: after a power cut, one router that stays away stops all sealing
 
 **State:** partly fixed; the rest is impossible.
-**Known issue:** When every host of a mesh or of a cut-off site has rebooted and one router stays away, or a compromised one keeps it away, the others forward and detect, but seal nothing, answer nothing and end no earlier probation until it is back or the operator runs `tally resume`; that breaks rows 18 and 34 of the promises.
+**Known issue:** When every host of a mesh or of a cut-off site has rebooted and one router stays away, or a compromised one keeps it away, the others forward and detect, but seal nothing, answer nothing and end no earlier probation until it is back or the operator runs `tally resume`; that breaks rows 18 and 34 of the promises. A single rebooted router waits likewise behind a cut, if no router there has stayed up and at most half of the mesh is there with a history.
 
 **How it showed.** It is the price of [proving a store whole](../whole-stores.md), and was known before that was built.
 
@@ -24,6 +24,43 @@ It does not ask whether a neighbour is running either. So a word that failed to 
 In seed 93000046, each return of the attacker also put off the alarm. `AMeshThatRebootsWhileOneRouterKeepsRestarting` guards that mend.
 
 **Test.** `AMeshThatRebootsWithoutOneRouter.GoesOnSealing` is expected to fail. `AMeshOfWhichOneRouterStaysOff` has what does hold.
+
+## Beside a router that has only restarted
+
+**How it showed.** Random scenario 771203218 fails on 30 of 30 seeds, and on none at a01601c2. The mesh is the line r3, r1, r0, r2, and r0 is an attacker that keeps its link to r1 down.
+
+| second | what happens |
+|---|---|
+| 8.1 | r1 crashes, so r3 hears nobody |
+| 11.5 | r3 restarts in 87 ms, with its store whole. That begins an [absence](../up-to-date.md#absence) |
+| 17.5 | r1 comes back with an old disk, and meets r3, which seals but does not vouch |
+| 22.1 | All four restart |
+| 43.4 | r1's alarm names r0 and r2, and asks for `tally resume` |
+
+Nothing ends r3's absence: no neighbour vouches, two routers are away, and it has the only history on its side.
+All 30 seeds pass with `operator_resumes: true`. They also pass if r1 keeps its disk, if r0 plays no `visit`, or without r3's first restart.
+
+**Why r1 must wait.** Take a second run, which differs only from 8.1 s to 17.5 s.
+
+1. At 8.1 s the link from r1 to r3 is cut, and r1 runs on. r3 hears the same silence as before.
+2. r0 lets its links come up, signs a contradiction, and is convicted. r1 and r2, both correct, store that and seal it.
+3. At 17.5 s r1 starts from the same old disk, and the cut heals. r0 sends r1 just what it sent in the first run.
+
+r3 has the same inputs in both runs, and so has r1 from its start. So r1 seals in both or in neither. In the second it would seal and answer without a conviction that it had sealed itself, which row 26 forbids.
+No rule holds both row 18 in the first run and row 26 in the second. r3 may seal in both, as it has forgotten nothing. A cut between r1 and r0 serves as well as the attacker.
+
+**Why it passed before.** r3 took a short stop for none, and vouched. It would have done so in the second run too. Without a restart it still does, and that is the open part of [empty-pair-votes](empty-pair-votes.md).
+
+**Weighed.**
+
+| r3 could vouch if | but |
+|---|---|
+| its stop was short, by the monotonic clock | It is as short in the second run |
+| it reaches half of the mesh, counting r1 | r1 proves nothing. That is `HEAD_COUNT` in `model/absence.pml` |
+| only an attacker's link is missing | r3 cannot tell that from a cut, and the correct r2 is behind it |
+
+**Test.** `AnOldDiskBesideARestartedRouter.*` plays both runs, with a cut for the attacker. `GoesOnSealingIfItHasLostNothing` is expected to fail.
+In a build in which an absent router vouches, that router seals, and all 30 seeds pass. But `SealsNothingUntilItHasTheConvictionThatItLost` then fails.
 
 ## When NTP comes late
 

@@ -129,6 +129,55 @@ TEST(ARouterThatWasStopped, GivesNoHistoryToEmptyDisksThatAreMostOfTheMesh) {
   EXPECT_EQ(yard.running("defgh"), "h");
 }
 
+// In a line of four, c comes back with an old disk and reaches only d, which has restarted in no time with its store
+// whole. Nothing that either has or hears shows whether c stored a conviction while d did not hear it.
+class AnOldDiskBesideARestartedRouter : public testing::Test {
+ protected:
+  void come_back(bool has_lost_a_conviction) {
+    const Yard::Disk old = yard['c'].disk;
+    yard.cut_off = "d";
+    has_lost_a_conviction ? convict(yard) : yard.run(500ms);
+    yard.wipe("c");
+    yard.run(2s);
+    yard.start("d");
+    yard.run(7s);
+    yard.cut_off = "cd";
+    yard['c'].disk = old;
+    yard['c'].seals = 0;
+    yard.start("c");
+    yard.run(25s);
+  }
+
+  Yard yard{"ab bc cd"};
+};
+
+TEST_F(AnOldDiskBesideARestartedRouter, GoesOnSealingIfItHasLostNothing) {
+  come_back(false);
+  ASSERT_EQ(yard.running("d"), "d");
+  known_bug("waits-for-the-operator", [&] { EXPECT_GT(yard['c'].seals, 0); });
+}
+
+TEST_F(AnOldDiskBesideARestartedRouter, SealsNothingUntilItHasTheConvictionThatItLost) {
+  come_back(true);
+  ASSERT_FALSE(yard.holds('d', kConviction));
+  EXPECT_EQ(yard.running("cd"), "d");
+  EXPECT_EQ(yard['c'].seals, 0);
+  yard.cut_off.clear();
+  yard.run(8s);
+  EXPECT_TRUE(yard.holds('c', kConviction));
+  EXPECT_GT(yard['c'].seals, 0);
+}
+
+TEST_F(AnOldDiskBesideARestartedRouter, NamesItsMissingNeighbourAndSealsAtTheOperatorsRisk) {
+  come_back(false);
+  EXPECT_THAT(yard['c'].alarms, Contains(HasSubstr("it cannot reach b,")));
+  Router& waiting = yard['c'].router.value();
+  EXPECT_THAT(waiting.resume(false), HasSubstr("only 2 of about 4 routers"));
+  EXPECT_EQ(waiting.resume(true), "");
+  yard.run(8s);
+  EXPECT_GT(yard['c'].seals, 0);
+}
+
 // No map has the certificates of that conviction, so g cannot complete an abridged copy.
 TEST(AnEmptyDiskBehindAnother, NeverRunsWithoutAConvictionThatIsOnItsWay) {
   Yard yard(kWithALeaf);
