@@ -161,6 +161,36 @@ def test_what_an_egress_drops_for_its_host_is_in_the_answer_and_by_name_if_it_kn
         assert "%" not in explain(z, "acme")  # an egress cannot know how many were sent
 
 
+def test_an_egress_lays_no_drop_to_its_customer_with_the_default_prefix(tmp_path: Path) -> None:
+    with Mesh(tmp_path, {"a-z": 1, "z-n": 1}, dead_time_ms=2000, routes=["10.0.0.0/8", "198.18.2.0/24"]) as mesh:
+        a, z, _ = mesh
+        mesh.entry("a")["settings"] = {"customers": {"acme": [f"{a.address}/32"]}}
+        mesh.entry("z")["settings"] = {"customers": {"upstream": ["0.0.0.0/0"]}, "routes": ["10.0.0.0/8"]}
+        mesh.entry("n")["settings"] = {"routes": ["10.0.0.0/8"]}
+        mesh.entry("z")["prefixes"].append("198.18.2.0/24")
+        mesh.start()
+        with a.host.socket(socket.AF_INET, socket.SOCK_DGRAM) as out:
+            out.bind((a.address, 0))
+            for _ in range(50):
+                out.sendto(b"to a neighbour's end of a wire, which the egress refuses", ("198.18.2.2", 9))
+        both = f"--socket={z.folder / 'control.sock'}"
+        eventually(lambda: figures(a, "acme")["undelivered"] == 50, "the egress's report")
+        assert figures(a, "acme", both)["undelivered"] == 50
+        assert figures(z, "upstream")["lost"] == 0
+
+
+def test_what_a_host_says_to_its_own_link_is_no_customers_loss(tmp_path: Path) -> None:
+    with Mesh(tmp_path, {"a-z": 1}, dead_time_ms=2000) as mesh:
+        a, z = mesh
+        mesh.start()
+        a.host.run("for all in ff02::1 224.0.0.1; do ping -c 1 -W 0.1 -I tally0 $all || true; done")
+        with Stream(a, z) as stream:  # behind those
+            pass
+        stream.assert_nothing_lost()
+        answer = figures(a, "other")
+        assert (answer["sent"], answer["lost"]) == (stream.sent, 0)
+
+
 def test_an_ingress_that_is_asked_alone_counts_what_its_egress_dropped(tmp_path: Path) -> None:
     with Mesh(tmp_path, {"a-z": 1}, dead_time_ms=2000, customers={"acme": ["10.1.7.0/24"]}) as mesh:
         a, z = mesh

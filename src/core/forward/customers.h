@@ -30,9 +30,10 @@ class Customers {
   }
 
   void expect(const wire::Address& source) const { by_prefix_.expect(source); }
-  // Empty if no customer has that source.
+  // Of a packet that has entered elsewhere; empty if no customer has that source. A default prefix means "whatever else
+  // enters here", so it names nobody.
   std::optional<CustomerId> owner_of(const wire::Address& source) const {
-    const Entry* entry = entry_of(source);
+    const Entry* entry = entry_of(source, /*with_default=*/false);
     return entry == &other_ ? std::nullopt : std::optional(entry->customer);
   }
   // Counts one packet, and says whose it is.
@@ -56,9 +57,10 @@ class Customers {
     mutable uint16_t packets = 0;
   };
 
-  const Entry* entry_of(const wire::Address& source) const {
+  const Entry* entry_of(const wire::Address& source, bool with_default = true) const {
     const Entry* entry = &other_;
-    by_prefix_.any_match(source, [&](const Entry& longest) { return (entry = &longest) != nullptr; });
+    by_prefix_.any_match(
+        source, [&](const Entry& longest) { return (entry = &longest) != nullptr; }, with_default);
     return entry;
   }
   // Also before the table changes, which moves its entries.
