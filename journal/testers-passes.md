@@ -5,8 +5,11 @@
 | 1 | a01601c2 | the core, with a record of clients | 6: 2 wrong answers, 4 other promises |
 | 1 | a01601c2 | clients and connectors | 19: 1 security, 2 hangs, 9 wrong answers, 7 other promises |
 | 1 | a01601c2 | the operator's tools | 7: 1 lost order, 2 security, 3 wrong answers, 1 other promise |
+| 2 | 5bf402fe | the core, with a record of clients | 3: 1 wrong answer, 2 other promises. Two came from the slewing of large errors, a fix of the first pass. The record was judged by the first pass's checker, and most rows of the promises were not tried |
+| 2 | 5bf402fe | clients and connectors | 4: 2 wrong answers, 2 other promises |
+| 2 | 5bf402fe | the operator's tools | 16, of which 6 need a stolen key and 4 a folder from a backup: 6 lost data, 4 wrong answers, 2 security, 1 hang, 3 other promises |
 
-Eight more testers then tried to break the fixes. Their finds have pages in [bugs/](bugs/README.md).
+More testers then tried to break the fixes: eight after the first pass, and six after the second. Their finds have pages in [bugs/](bugs/README.md).
 
 ## What the fixes of 0.3.0 cost
 
