@@ -1,6 +1,6 @@
 # liar-withholds-the-pardon: evidence that a pardon has voided still convicts, if only liars are asked
 
-**State:** partly fixed; the rest is impossible.
+**State:** partly fixed; the rest was tried and failed.
 **Known issue:** If the operator's folder is not at hand, f compromised routers can show a pardoned router as still convicted, with the signature of one correct router from which they keep the pardon, or of one dead key. The answer names its signers. Certificates from before `max_compromised` was raised, or from when they were the whole mesh, serve them likewise.
 
 **How it showed.** x was convicted and pardoned. A liar kept the evidence, and was the only socket asked, on a machine that had
@@ -21,3 +21,16 @@ removed before f was lowered cannot be told from a current one. That blames no o
 
 **Fix.** The argument overlooked that routers can be asked now. Without the folder, a conviction is `unproven` unless more than f routers [sign a fresh number and that they hold it](../signed-answers.md).
 Liars alone no longer suffice. With one correct router that lacks the pardon they still do, and its bytes are those of a mesh in which there was no pardon.
+
+**Tried: a quorum.** `tally` may say that it cannot tell, so the rest is not impossible. In [the patch](liar-withholds-the-pardon.patch) a router asks up to 65 routers, and blame without the folder needs over (n + f) / 2 signers.
+Any two such sets share a correct router, so a pardon that as many hold cannot be hidden. On seven real routers with f = 2, of which one was convicted:
+
+| case | now | with the patch |
+|---|---|---|
+| pardoned; two liars and a router that is cut off sign (`-k f_liars`) | `convicted`, which is wrong | `unproven` |
+| not pardoned, no liar; all run, or a leaf is off | `convicted` | `convicted` |
+| the same; two are off, or the one on which the leaf hangs | `convicted` | `unproven` |
+
+It was not kept. One crash took away a true conviction, and f liars could do so by silence. By calculation, no conviction could be shown in a mesh of f + 2 routers or fewer, as a convict's signature does not count.
+Nor could one be once n + f reaches 130, unless each question were a muster. And n comes from the signers' certificates, so the case of old certificates would stay.
+The patch also breaks other tests of `test_signed_answers.py`, of which one demands 2f + 1 signers.
