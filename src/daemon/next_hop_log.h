@@ -37,7 +37,7 @@ class NextHopLog {
   void set_oldest_packet(Instant since) { oldest_packet_ = since; }
   // Whether a rule may have come or gone that this has yet to hear of. It takes a system call.
   bool are_rules_unread() const;
-  bool had_rule_for_other_table() const { return oldest_packet_.load() <= last_policy_.load(); }
+  bool had_rule_for_other_table() const { return oldest_packet_.load() < last_policy_.load(); }
   // Each is one question to the kernel, and empty if that cannot be asked.
   std::optional<bool> has(const Key& key, const wire::Address& next_hop) const;
   std::optional<bool> has_moved(const Key& key) const;  // to a second next hop, whichever
