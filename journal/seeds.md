@@ -162,7 +162,7 @@ The two edits for Clang's sanitizers (7d976a90) lose nothing: `lure_test.cc` lea
 
 | case | found |
 |---|---|
-| `AHundredStreams` | No stream starves. On 30 seeds, the streams' counts have a mean of 10.9 and a variance of 10.7, and 12 were silent for 39 s where chance predicts 11.6. The check allowed each stream one false alarm in a thousand, at any start. Above four streams they now divide that allowance. The test must hold again, and a second bounds the variance |
+| `AHundredStreams` | No stream starves. On 30 seeds, the streams' counts have a mean of 10.9 and a variance of 10.7, and 12 were silent for 39 s where chance predicts 11.6. The check allowed each stream one false alarm in a thousand, at any start. Dividing that allowance among the streams also loosened 17 other scenario files, so a second reader undid it. The test now allows only silences of 39 s or more, and only as many as chance explains: 6 came on 20 seeds, and 7.4 were expected. A second bounds the variance, and asks for a packet of each stream |
 | checks without a line | Two runs could break any of four checks, for no named bug. Now only "traffic keeps flowing", by a line that lays it to [starving-streams](bugs/starving-streams.md) |
 | `seed-16002324` | A stream starves on 2 of 120 seeds, as at a01601c2. On seeds 8 and 11 it begins when the `lossy` verdict moves all traffic to links of 0.12 Mbit/s |
 | random 771203116 | Two attackers advertise a link that is down. One packet is lost as the ingress leaves it, later than the check excuses. It fails on 4 of 30 seeds, and on 17 of 60 at a01601c2 |

@@ -24,3 +24,6 @@ A cap was tried in `FairLines::weights`: claims raise no share above four times 
 **Second reader.** A tester let five ingresses share a link, as real processes, where the five customers of one needed under a fifth. Beside one false claim they lost 5%. Beside four customers that surged and were claimed, with no attacker, they lost 30 to 36% for 30 s or more:
 it was 11% before this fix, when the unclaimed kept a fifth of the link together, and 0.2% under the same load with no claims.
 The two new tests are not as strict as the one they replace, nor can they be, as its 70% is the cost above. But the first has no second ingress, so `Queue.AVictimThatFitsInItsIngresssShareLosesNothingBesideOtherIngresses` was added, and holds.
+
+Another reader asked whether the controls of `AnIngressThatIsWithinItsShare` fail by this bug. In a copy of the lighter one, chance got some customers claimed on each of six seeds. Of twelve seeds, six lost 4% or more, and with claims patched out none did.
+They still lost 2.5 to 3.6%, which was not traced. The heavier control lost nothing on twelve seeds either way, so its rare failures are not shown to be this bug's.

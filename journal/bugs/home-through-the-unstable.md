@@ -39,3 +39,5 @@ On 40 seeds, the victim was harmed after second 20 in 33 runs without them, 21 w
 Neither is kept. The first by itself is the lead.
 
 **The test today.** `Steering.StarvingTrafficDoesNotKeepGoingBackToAnUnstableRouterThatFailsUnderIt` shows that cause in every run, and is expected to fail. It replaces the search for a seed, and the regression file must hold on its own seed.
+
+A second reader found that nothing then bounded how often the scenario fails on other seeds, or checked their blame. `Fuzz.AVictimSeldomStaysWithAnAttackerThatIsUnstable` does, with the same record of 6 in 700.

@@ -16,8 +16,6 @@ constexpr double kQueueSeconds = 0.08;
 constexpr double kLargePacketBits = 8 * 900;  // the size of the packet that the usual mix's average byte is in
 // A shortfall that chance alone would make more often than this shows nothing.
 constexpr double kUnlikely = 1e-3;
-// For each of so many streams. Of more, one would often be that unlucky, so they divide this allowance among them.
-constexpr double kFewStreams = 4;
 // Of routers, in all the states that are kept. Each takes up to 32 bytes.
 constexpr size_t kMostPairsKept = 50'000'000;
 
@@ -215,8 +213,7 @@ bool FairShares::is_bad_luck(const Stream& stream, std::span<const StreamRow* co
       chances[0] *= 1 - each;
     }
   }
-  const auto streams = static_cast<double>(run_.scenario().traffic.streams.size());
-  return std::reduce(chances.begin(), chances.end()) > kUnlikely * std::min(1.0, kFewStreams / streams);
+  return std::reduce(chances.begin(), chances.end()) > kUnlikely;
 }
 
 bool FairShares::has_room(const Stream& stream, double t) {

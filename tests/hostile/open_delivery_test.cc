@@ -200,7 +200,7 @@ events: [{}])";
   return 1 - delivered / sent;
 }
 
-// By seed, when no one is claimed.
+// By seed, when no one surges. Chance still gets a few claimed.
 std::map<int, double> control_losses(int pps) {
   std::map<int, double> losses;
   for (int seed = 1; seed <= (has_sanitizers() ? 1 : kSeedsOfAMarginalTest); ++seed)

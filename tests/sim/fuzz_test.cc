@@ -50,6 +50,17 @@ TEST(Fuzz, AVerdictStoredBeyondTheHorizonSplitsNoEpochBetweenRouters) {
   EXPECT_THAT(trial.violations, testing::IsEmpty());
 }
 
+// The bug is too rare for a line in expected-failures.txt, which must show on some seed.
+TEST(Fuzz, AVictimSeldomStaysWithAnAttackerThatIsUnstable) {
+  scenario::Scenario run = scenario_named("home-through-the-unstable");
+  EXPECT_TRUE(fails_no_more_often_than("home-through-the-unstable", {.failures = 6, .seeds = 700}, [&](int seed) {
+    run.seed = seed;
+    const std::vector<std::string> found = try_scenario(run).violations;
+    EXPECT_THAT(found, testing::Each(testing::StartsWith("lasting harm is excluded"))) << "seed " << seed;
+    return found.empty();
+  }));
+}
+
 TEST(Fuzz, RandomScenariosGiveTheSameRecordsTwice) {
   fuzz({.first_seed = 1001, .runs = 16, .threads = 4, .twice = true}, [](const Trial& trial) {
     EXPECT_THAT(trial.violations, Not(Contains(testing::StartsWith("the simulator")))) << trial.scenario.name;
