@@ -3,9 +3,11 @@ import json
 import socket
 import subprocess
 from collections.abc import Callable
+from contextlib import nullcontext
 from pathlib import Path
 
 import pytest
+from known_bug import known_bug
 from labs import tally
 from namespaces import eventually, needs_root
 from plain_mesh import Mesh, Router, Stream
@@ -161,11 +163,12 @@ def test_what_an_egress_drops_for_its_host_is_in_the_answer_and_by_name_if_it_kn
         assert "%" not in explain(z, "acme")  # an egress cannot know how many were sent
 
 
-def test_an_egress_lays_no_drop_to_its_customer_with_the_default_prefix(tmp_path: Path) -> None:
+@pytest.mark.parametrize("prefix", ["0.0.0.0/0", "10.0.0.0/8"])
+def test_an_egress_lays_no_drop_to_its_customer_whose_prefix_covers_the_sender(tmp_path: Path, prefix: str) -> None:
     with Mesh(tmp_path, {"a-z": 1, "z-n": 1}, dead_time_ms=2000, routes=["10.0.0.0/8", "198.18.2.0/24"]) as mesh:
         a, z, _ = mesh
         mesh.entry("a")["settings"] = {"customers": {"acme": [f"{a.address}/32"]}}
-        mesh.entry("z")["settings"] = {"customers": {"upstream": ["0.0.0.0/0"]}, "routes": ["10.0.0.0/8"]}
+        mesh.entry("z")["settings"] = {"customers": {"upstream": [prefix]}, "routes": ["10.0.0.0/8"]}
         mesh.entry("n")["settings"] = {"routes": ["10.0.0.0/8"]}
         mesh.entry("z")["prefixes"].append("198.18.2.0/24")
         mesh.start()
@@ -175,8 +178,9 @@ def test_an_egress_lays_no_drop_to_its_customer_with_the_default_prefix(tmp_path
                 out.sendto(b"to a neighbour's end of a wire, which the egress refuses", ("198.18.2.2", 9))
         both = f"--socket={z.folder / 'control.sock'}"
         eventually(lambda: figures(a, "acme")["undelivered"] == 50, "the egress's report")
-        assert figures(a, "acme", both)["undelivered"] == 50
-        assert figures(z, "upstream")["lost"] == 0
+        told = figures(a, "acme", both)["undelivered"], figures(z, "upstream")["lost"]
+        with nullcontext() if prefix == "0.0.0.0/0" else known_bug("egress-blames-its-upstream"):
+            assert told == (50, 0)
 
 
 def test_what_a_host_says_to_its_own_link_is_no_customers_loss(tmp_path: Path) -> None:
