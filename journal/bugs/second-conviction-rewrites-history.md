@@ -12,3 +12,5 @@ The report gave "20.6 s longest harm" for two bursts of 0.2 s, and quoted eviden
 **Test.** `test_a_router_that_is_convicted_twice_has_two_incidents`, in `tests/e2e/test_page_incidents.py`. The next test there keeps the page open on plain `tallyd`, through a pardon and a second conviction.
 
 **Cost.** `verdicts` in the JSON can hold one id twice, though only once in force. The first conviction's evidence is then only in its file, and a simulated run keeps none.
+
+A second reader compared `test_page_incidents.py` and `test_page_gaps.py` with the expected failures that they replace. All twelve are there, each as strict.

@@ -1,5 +1,7 @@
 #include "daemon/verdict_events.h"
 
+#include <asio/post.hpp>
+#include <asio/use_future.hpp>
 #include <fstream>
 
 #include "operator/files.h"
@@ -8,6 +10,7 @@ namespace tallymesh {
 namespace {
 
 constexpr size_t kMostVerdictEvents = 1024;
+constexpr size_t kMostWaitingVerdictEvents = 16384;  // for a disk that hangs
 
 bool dates_a_verdict(const pb::Event& event) { return !event.verdict().empty() && event.verdict() != "congested"; }
 
@@ -17,16 +20,15 @@ int gravity_of(const pb::Event& event) {
 
 }  // namespace
 
-VerdictEvents::VerdictEvents(std::filesystem::path file) : file_(std::move(file)), kept_(read()) {}
-
-VerdictEvents::Entries VerdictEvents::read() const {
-  Entries entries;
+VerdictEvents::VerdictEvents(std::filesystem::path file) : file_(std::move(file)) {
   for (const Json& line : read_json_lines(file_)) {
     pb::Event event;
-    if (line.value("t", Json()).is_number() && from_json(line, event)) keep(entries, {event, line["t"]});
+    if (line.value("t", Json()).is_number() && from_json(line, event)) keep(kept_, {event, line["t"]});
   }
-  return entries;
+  for_file_ = kept_;
 }
+
+VerdictEvents::~VerdictEvents() { writer_.join(); }
 
 void VerdictEvents::keep(Entries& entries, Entry entry) {
   if (gravity_of(entry.event) == 0) {
@@ -42,19 +44,37 @@ void VerdictEvents::remember(const pb::Event& event, double t, uint64_t number) 
   if (dates_a_verdict(event)) keep(kept_, {event, t, number});
 }
 
-// After a start or a failure, the file may end in half a line.
-void VerdictEvents::write(const pb::Event& event, double t) try {
+void VerdictEvents::write(const pb::Event& event, double t) {
   if (!dates_a_verdict(event) || file_.empty()) return;
-  if (lines_to_spare_ == 0) {
-    std::string lines;
-    for (const Entry& old : read()) lines += event_line(old.event, old.t);
-    write_file(file_, lines, {.durable = !lines.empty()});
+  const std::lock_guard lock(mutex_);
+  if (waiting_.empty()) asio::post(writer_, [this] { write_what_waits(); });
+  if (waiting_.size() < kMostWaitingVerdictEvents) waiting_.push_back({event, t});
+}
+
+void VerdictEvents::flush() { asio::post(writer_, asio::use_future).wait(); }
+
+VerdictEvents::Entries VerdictEvents::take_what_waits() {
+  const std::lock_guard lock(mutex_);
+  return std::exchange(waiting_, {});
+}
+
+// After a start or a failure the file is written anew, as it may lack events, or end in half a line.
+void VerdictEvents::write_what_waits() try {
+  const Entries news = take_what_waits();
+  const bool has_older = !for_file_.empty();
+  for (const Entry& entry : news) keep(for_file_, entry);
+  const bool appends = news.size() <= lines_to_spare_;
+  std::string lines;
+  for (const Entry& entry : appends ? news : for_file_) lines += event_line(entry.event, entry.t);
+  if (appends) {
+    std::ofstream file(file_, std::ios::app);
+    file << lines << std::flush;
+    lines_to_spare_ = file ? lines_to_spare_ - news.size() : 0;
+  } else {
+    write_file(file_, lines, {.durable = has_older});
     lines_to_spare_ = kMostVerdictEvents;
   }
-  std::ofstream file(file_, std::ios::app);
-  file << event_line(event, t) << std::flush;
-  lines_to_spare_ = file ? lines_to_spare_ - 1 : 0;
-} catch (const std::system_error&) {
+} catch (const std::exception&) {
   lines_to_spare_ = 0;
 }
 

@@ -3,7 +3,9 @@
 // file is not synced, and a failure to write it is no alarm.
 #pragma once
 
+#include <asio/thread_pool.hpp>
 #include <deque>
+#include <mutex>
 
 #include "operator/json.h"
 
@@ -13,11 +15,13 @@ class VerdictEvents {
  public:
   // With an empty path, it keeps them only in memory.
   explicit VerdictEvents(std::filesystem::path file);
+  ~VerdictEvents();
 
   // Both pass over other events. `number` counts all events of this boot, from 1.
   void remember(const pb::Event& event, double t, uint64_t number);
-  // It may run on a thread of its own, without a lock.
+  // From any thread. It never waits for the disk, which may be another than that of the events file.
   void write(const pb::Event& event, double t);
+  void flush();
   // With those of earlier boots, oldest first.
   Json up_to(uint64_t number) const;
 
@@ -30,11 +34,19 @@ class VerdictEvents {
   using Entries = std::deque<Entry>;
 
   static void keep(Entries& entries, Entry entry);
-  Entries read() const;
+  Entries take_what_waits();
+  void write_what_waits();
 
   std::filesystem::path file_;
   Entries kept_;
-  size_t lines_to_spare_ = 0;  // until the file is written anew. For the writing thread alone
+
+  std::mutex mutex_;  // for this one
+  Entries waiting_;
+
+  // For the writer's thread alone.
+  Entries for_file_;
+  size_t lines_to_spare_ = 0;  // until the file is written anew
+  asio::thread_pool writer_{1};
 };
 
 }  // namespace tallymesh
