@@ -159,7 +159,7 @@ def test_what_an_egress_drops_for_its_host_is_in_the_answer_and_by_name_if_it_kn
             assert explain(z, "acme").startswith(f"acme lost {named} packets from")
         else:
             assert named == 0 and f"Undelivered {dropped()} at z" in said
-        assert "What any other router drops as an egress" in " ".join(explain(a, "acme").split())
+        assert "Whose packets any other router drops as an egress" in " ".join(explain(a, "acme").split())
         assert "%" not in explain(z, "acme")  # an egress cannot know how many were sent
 
 
