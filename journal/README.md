@@ -7,6 +7,8 @@ the time of its decision; [the README](../README.md#figures) has the latest. The
 The router was rewritten after its *first version*, `bb59a2c`, and again after its *second*, `27361cb`. Pages whose decisions were replaced are kept as they were
 written, so they name mechanisms and files that are gone.
 
+[promises-and-limits.md](promises-and-limits.md) says which caveats of the guides are limits, and which are bugs.
+
 | catching attackers | | its decision |
 |---|---|---|
 | [traces.md](traces.md) | Tally each route and trace one packet: the fast way to an attacker. **Start here** | Stands. What followed an excuse was replaced by [summaries](summaries.md) |

@@ -4,9 +4,10 @@
 # `tallyd --check` checks it, and `systemctl reload tallyd` applies all but the keys marked "restart".
 
 # Who this router is. The certificate holds its name, links, costs, capacities and prefixes.
-operator_key: operator.pub   # restart
+operator_key: operator.pub   # restart, unless it has replaced the one in use by `tally key rotate`
 key: router.key              # restart; refused unless only its owner has access
-certificate: router.cert     # a mesh.roster beside it, if there is one, speeds up the start
+# A mesh.roster beside the certificate, if there is one, speeds up the start.
+certificate: router.cert     # restart, for another key, k or max_compromised, or a first prefix
 
 # The UDP socket for all links. "[::]:7475" takes both IPv4 and IPv6 on every address.
 listen: 192.0.2.1:7475       # restart, for another port

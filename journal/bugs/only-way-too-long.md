@@ -1,6 +1,7 @@
 # only-way-too-long: traffic whose only way is too long is lost without an alarm
 
-**State:** fixed.
+**State:** partly fixed; the rest was not reached.
+**Known issue:** If failures or verdicts leave only ways of over 128 routers between two edges, their traffic is lost, with an alarm.
 
 **How it showed.** With no attacker and no fault, on a chain of 42 routers.
 
@@ -10,7 +11,7 @@
 Failures and verdicts can still leave only longer ways, and that traffic is still lost. Then the ingress raises an alarm that names the egress: at the first packet,
 and again only after a minute in which it lost none for that reason.
 
-**Test.** `AStreamWhoseOnlyWayIsTooLong.RaisesOneAlarm` plays the first case, now drawn in `long_ways_test.cc`, and demands exactly one alarm.
+**Test.** `AStreamWhoseOnlyWayIsTooLong.RaisesOneAlarm` plays the first case, now drawn in `long_ways_test.cc`, and demands exactly one alarm. Its check that the stream arrives is expected to fail.
 `KeygenTest.RefusesPrefixesThatAreFurtherApartThanARouteHolds` tries 40 and 41. Both were seen to fail without the fix.
 
 **Cost.** A mesh file with such a pair is refused, even if the two exchange no traffic.

@@ -1,6 +1,7 @@
 # spent-liar: one message stopped the sealing for ten minutes after each boot
 
-**State:** fixed.
+**State:** partly fixed; the rest was not reached.
+**Known issue:** A compromised neighbour can keep a router from sealing for up to 30 s after each boot or step of its clock.
 
 **How it showed.** In a young mesh a liar told one neighbour that all epochs were spent. A correct router then sealed nothing to the end of the run. Each further return added ten minutes.
 
@@ -10,6 +11,7 @@
 A liar can still cost a router the 30 epochs after a boot or a step, since a survivor has no proof of its last seconds.
 
 **Test.** `ALiarThatCallsAllEpochsSpent.StopsNoSealingForLong` and `Ledger.BelievesThatEpochsAreSpentOnlyForHalfAMinuteAfterTheLastOfSeveralReturns` were the expected failures. `ALiarThatReplaysTrueAttestations.StopsNoSealing` attacks the proof.
+The first now also compares with a run without the lie, and that check is expected to fail.
 
 **Cost.** As for the proof. By reading: if `f` liars lure a correct router up to ten minutes ahead, and it seals there, it attests the seconds between, and the mesh skips them.
 

@@ -1,7 +1,7 @@
 # stale-mesh-size: after routers come or go, "most of the mesh" is too few, or too many
 
 **State:** partly fixed; the rest was tried and failed.
-**Known issue:** If the routers of an earlier, smaller mesh all reboot, and those that were linked to the rest since then come back with their old certificates, or are compromised and show them, they begin a history by themselves as long as they are over half of the size in their own. `tally resume` goes by that size too, which can be nearly half or twice the true one: it may resume a minority without `--despite-partition`, or ask a majority for it.
+**Known issue:** If the routers of an earlier, smaller mesh all reboot, and those that were linked to the rest since then come back with their old certificates, or are compromised and show them, they begin a history by themselves as long as they are over half of the size in their own. If they never saw the change, or have lost their disks since, `tally resume` goes by that size too, which can be nearly half or twice the true one: it may resume a minority without `--despite-partition`, or ask a majority for it.
 
 **Now.** Routers no longer count heads: an island begins a history when no certified link leads out of it, which is exact whatever the mesh's size. The size remains only as a guard against a gateway's old certificate, and for `tally resume`. Routers that all have the files of an earlier mesh have the inputs of that mesh. The same holds for `tally resume` while the only routers with the new size are away: two of five are resumed at a plain word, and three of four are not. Both are expected failures in `test_waiting_mesh.py`. What follows is from before [that design](../whole-stores.md), which lists the tests that changed.
 

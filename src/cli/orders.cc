@@ -137,13 +137,13 @@ std::shared_ptr<OrderRequest> add_order_options(CLI::App& command, OrderRequest 
 
 void add_order_commands(CLI::App& app, int& /*status*/) {
   CLI::App* avoid = add_command(app, "avoid", "Order all routers to keep traffic off a router or a link, for a time",
-                                "tally avoid kansas-city --for 2h --keys /root/mesh");
+                                "tally avoid kansas-city --for 2h --keys mesh --socket denver.sock");
   const auto to_avoid = add_order_options(*avoid, {pb::Order::AVOID, 24h / 1s});
   auto* lasts = add_duration(*avoid, "--for", to_avoid->lasts_s, "How long [24h]");
   avoid->add_flag("--undo", to_avoid->undo, "End the order now")->excludes(lasts);
 
   CLI::App* clear = add_command(app, "clear", "After a repair, end the verdicts without blame on a router or a link",
-                                "tally clear denver kansas-city --keys /root/mesh");
+                                "tally clear denver kansas-city --keys mesh --socket denver.sock");
   const auto to_clear = add_order_options(*clear, {pb::Order::CLEAR, 10min / 1s});
   add_duration(*clear, "--for", to_clear->lasts_s, "How long it may take to reach a router [10m]");
 

@@ -337,7 +337,7 @@ void pardon(const PardonRequest& request, const Target& target) {
 void add_pardon_commands(CLI::App& app, int& /*status*/) {
   CLI::App* command =
       add_command(app, "pardon", "Readmit a repaired router: give it a new key, and void the evidence against the old",
-                  "tally pardon kansas-city --keys /root/mesh");
+                  "tally pardon kansas-city --keys mesh --socket denver.sock");
   auto request = std::make_shared<PardonRequest>();
   auto* router =
       command->add_option("ROUTER", request->router, "A convicted router, or one in an accused link or segment");

@@ -120,6 +120,7 @@ class Daemon::Loop final : private Host {
   void on_command(const Json& request, const ControlServer::Reply& reply);
   void reply_when_stored(const ControlServer::Reply& reply);
   void reload(const ControlServer::Reply& reply);
+  void end_reload(const ControlServer::Reply& reply, const std::string& refusal);
   std::string refusal_of(const DaemonConfig& next);
   void try_noc_at(const Endpoint& next);
   void apply(const DaemonConfig& next);

@@ -19,7 +19,10 @@ constexpr auto kScrapePatience = 2s;
 void Daemon::Loop::on_command(const Json& request, const ControlServer::Reply& reply) {
   notice_pause();
   if (const auto taken = wrapper_.on_command(daemon_, request)) return reply(*taken);
-  if (request.at("command") == "reload") return reload(reply);
+  if (request.at("command") == "reload") {
+    const std::string failed_check = request.value("failed_check", "");
+    return failed_check.empty() ? reload(reply) : end_reload(reply, failed_check);
+  }
   if (request.at("command") == "customer") return customers_.answer(request, reply);
   if (request.at("command") == "status" && request.value("full", false)) return reply_with_map(request, reply);
   const Json answer = run_command(command_target(), request);
@@ -53,13 +56,15 @@ void Daemon::Loop::serve_noc() try {
 
 void Daemon::Loop::reload(const ControlServer::Reply& reply) {
   events_->reopen();
-  reloader_.reload([this, reply](const std::string& refusal) {
-    reload_failed_ = !refusal.empty();
-    pb::Event done;
-    done.set_event("reloaded");
-    log(reload_failed_ ? alarm("the reload failed: " + refusal) : done);
-    reply(reload_failed_ ? Json{{"error", refusal}} : Json::object());
-  });
+  reloader_.reload(std::bind_front(&Loop::end_reload, this, reply));
+}
+
+void Daemon::Loop::end_reload(const ControlServer::Reply& reply, const std::string& refusal) {
+  reload_failed_ = !refusal.empty();
+  pb::Event done;
+  done.set_event("reloaded");
+  log(reload_failed_ ? alarm("the reload failed: " + refusal) : done);
+  reply(reload_failed_ ? Json{{"error", refusal}} : Json::object());
 }
 
 // Throws if it is taken. On the same port, the router's own listener could be what is in the way.

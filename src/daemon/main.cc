@@ -1,6 +1,9 @@
+#include <absl/cleanup/cleanup.h>
+#include <absl/strings/numbers.h>
 #include <fmt/core.h>
 
 #include <CLI/CLI.hpp>
+#include <csignal>
 
 #include "crypto/fast.h"
 #include "daemon/daemon.h"
@@ -24,14 +27,32 @@ void check(const std::string& file) {
   for (const std::string& warning : check_host(config)) fmt::print(stderr, "warning: {}\n", warning);
 }
 
-void reload(const std::string& file) {
+// Files that do not lead to the router's socket are files that it refuses. It must see them, to raise its alarm.
+void signal_the_service() {
+  const char* main = std::getenv("MAINPID");  // systemd sets it for a reload
+  if (pid_t pid = 0; main && absl::SimpleAtoi(main, &pid) && pid > 0) ::kill(pid, SIGHUP);
+}
+
+void reload(const std::string& file, bool checks_first) {
   constexpr auto kPatience = 80s;  // systemd waits for 90
+  absl::Cleanup unless_it_answers = [] { signal_the_service(); };
   const ControlClient router(read_daemon_config(file).control_socket, kPatience);
+  Json request{{"command", "reload"}};
+  std::exception_ptr failed_check;
   try {
-    router.call({{"command", "reload"}});
+    if (checks_first) check(file);
+  } catch (const std::exception& error) {
+    request["failed_check"] = error.what();
+    failed_check = std::current_exception();
+  }
+  try {
+    router.call(request);
+    std::move(unless_it_answers).Cancel();
   } catch (const Unreachable& error) {
     throw Unreachable(fmt::format("{}. A new 'control_socket' needs a restart", error.what()));
   } catch (const ControlError& refusal) {
+    std::move(unless_it_answers).Cancel();
+    if (failed_check) std::rethrow_exception(failed_check);
     throw BadInput(fmt::format("the router refused the whole reload, and keeps its old files: {}", refusal.what()));
   }
   fmt::print("the router has reloaded its files\n");
@@ -45,15 +66,15 @@ int run(int argc, char** argv) {
   app.set_version_flag("--version", "tallyd " TALLYMESH_VERSION "\n" + wire::protocol_text(wire::kFeatures));
   app.add_option("-c,--config", file, "The configuration file")->capture_default_str();
   app.add_flag("--check", only_check, "Check the configuration, keys, certificate and this host, and exit");
-  app.add_flag("--reload", only_reload, "Have the running router reload, and fail if it refuses")->excludes("--check");
+  app.add_flag("--reload", only_reload, "Have the running router reload, and fail if it refuses");
   app.footer("Example:\n  tallyd --check --config mesh/routers/oslo/tallyd.yaml");
   try {
     app.parse(argc, argv);
     crypto::require_instructions();
-    if (only_check) {
+    if (only_reload) {
+      reload(file, only_check);
+    } else if (only_check) {
       check(file);
-    } else if (only_reload) {
-      reload(file);
     } else {
       Daemon(file).run();
     }

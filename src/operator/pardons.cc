@@ -89,13 +89,11 @@ void require_unused(const crypto::PublicKeys& keys, KeyFolder& folder) {
 }
 
 // The certificate of a router that is not in the mesh file has not followed it, and routers obey the highest f in any.
-// Its prefixes may be another's by now. The keygen that links it again gives it its own.
+// Its prefixes may be another's by now. The keygen that links it again gives it its own. Any router's size may be old,
+// and routers take that from the newest certificate.
 pb::Certificate with_present_terms(pb::Certificate old, const KeyFolder& folder) {
   const pb::Certificate* newest = folder.newest();
   if (!newest) return old;
-  const bool has_other_terms =
-      old.max_adjacent() != newest->max_adjacent() || old.max_compromised() != newest->max_compromised();
-  if (!folder.has_left(old) && !has_other_terms) return old;
   old.set_max_adjacent(newest->max_adjacent());
   old.set_max_compromised(newest->max_compromised());
   old.set_mesh_size(newest->mesh_size());

@@ -12,11 +12,14 @@
 #include "lab/launcher.h"
 #include "lab/merge.h"
 #include "operator/bad_input.h"
+#include "router/config.h"
 
 namespace tallymesh::cli {
 namespace {
 
 namespace fs = std::filesystem;
+
+constexpr size_t kUdpAndIpv4 = 28;  // bytes of headers
 
 // What run, up and bundle share: a file, and what the command line changes in it.
 struct Choices {
@@ -34,9 +37,9 @@ struct Choices {
     command.add_option("--batch-ms", setup.batch_ms, "How often routers wake (0: at every input); chosen by the cores")
         ->check(CLI::Range(0.0, 20.0));
     command.add_option("--threads", setup.threads, "How many each router uses at least")->check(CLI::Range(1, 16));
-    command.add_option("--datagram-bytes", datagram_bytes, "The largest UDP payload")->check(CLI::Range(1200, 65000));
-    command.add_option("--dead-time-ms", dead_time_ms, "In place of the routers' default")
-        ->check(CLI::Range(50, 10000));
+    command.add_option("--datagram-bytes", datagram_bytes, "The largest UDP payload")
+        ->check(CLI::Range(smallest_datagram(), size_t{65000}));
+    command.add_option("--dead-time-ms", dead_time_ms, "In place of the routers' default")->check(CLI::Range(50, 2000));
     command.add_flag("--metrics", setup.metrics, "Let each router serve Prometheus metrics");
   }
 
@@ -175,7 +178,7 @@ void add_bundle(CLI::App& group) {
   command->add_option("--first-port", choices->first_port, "A host takes two UDP ports, and two for each router")
       ->capture_default_str();
   command->add_option("--mtu", choices->mtu, "Between the hosts")
-      ->check(CLI::Range(1280, 65000))
+      ->check(CLI::Range(smallest_datagram() + kUdpAndIpv4, size_t{65000}))
       ->capture_default_str();
   command->add_option("--place", choices->placed, "Put these routers on these hosts")
       ->type_name("ROUTER=HOST")

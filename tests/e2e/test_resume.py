@@ -91,9 +91,7 @@ def test_three_routers_of_a_mesh_that_has_shrunk_to_four_seal_once_they_are_resu
     line.bring_up("abcd")
     line.cut_power(back="abc")
     line.await_waiting("abc", missing="d")
-    refusal = tally("resume", *line.sockets("c"), check=False)
-    assert "3 of about 6 routers" in refusal.stderr, "only d knows the new size"
-    assert "c waits for d." in tally("resume", "--despite-partition", *line.sockets("c")).stdout
+    assert "c waits for d." in tally("resume", *line.sockets("c")).stdout
     line.await_seals("abc")
     assert "nothing to resume" in tally("resume", *line.sockets("a")).stdout
 
@@ -148,3 +146,26 @@ def test_the_check_warns_of_a_mark_that_is_not_in_memory(line: Line) -> None:
     config.write_text(config.read_text().replace(str(line.memory), "/etc"))
     warnings = subprocess.run(check, check=True, capture_output=True, text=True).stderr
     assert "every restart counts as a reboot" in warnings
+
+
+@pytest.mark.parametrize(
+    "sizes, back, refusal",
+    [([7, 5], "abc", ""), ([5, 7], "abc", "only 3 of about 7"), ([7, 5, 7], "abc", "only 3 of about 7")],
+)
+def test_a_plain_resume_goes_by_the_last_size_that_the_routers_saw_before_a_power_cut(
+    line: Line, sizes: list[int], back: str, refusal: str
+) -> None:
+    line.bring_up("abcdefg"[: sizes[0]])
+    for size in sizes[1:]:
+        line.certify("abcdefg"[:size])
+        for name in "efg":
+            line.kill(name)
+        for name in "abcdefg"[4:size]:
+            line.install(name)
+        line.await_seals("e")
+        changed = line.status("e")["mesh_time"]
+        wait_until(lambda changed=changed: line.status("a")["sealed_epoch"] > changed)
+    line.cut_power(back)
+    wait_until(lambda: line.status("a")["reachable_routers"] == len(back))
+    answer = tally("resume", *line.sockets("a"), check=False)
+    assert answer.returncode == (2 if refusal else 0) and refusal in answer.stderr

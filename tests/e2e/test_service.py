@@ -7,7 +7,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
-from namespaces import needs_root
+from namespaces import eventually, needs_root
 from plain_mesh import BIN, ROOT, Mesh, Router
 from test_egress_host import settle
 
@@ -115,7 +115,7 @@ def systemctl_reload(router: Router) -> str:
     lines = [line.removeprefix("ExecReload=").replace("/usr/bin/tallyd", f"{BIN}/tallyd --config {router.config}")
              for line in (ROOT / "packaging/tallyd.service").read_text().splitlines() if line.startswith("ExecReload=")]
     script = " && ".join(lines)
-    return str(router.host.run(f"MAINPID={router.process.pid}; {script} && echo status 0 || echo status $?"))
+    return str(router.host.run(f"export MAINPID={router.process.pid}; {script} && echo status 0 || echo status $?"))
 
 
 def test_systemctl_reload_succeeds_only_once_the_router_has_taken_its_files(pair: Mesh) -> None:
@@ -154,3 +154,18 @@ def test_a_router_forwards_as_root_of_a_user_namespace(pair: Mesh) -> None:
     a.process.stdin.close()
     b.start()
     settle(a, b)
+
+
+@pytest.mark.parametrize("slip, named", [
+    ("echo 'no_such_key: 1' >> tallyd.yaml", "no_such_key"),
+    ("echo junk > router.cert", "router.cert"),
+    ("sed -i s/control.sock/other.sock/ tallyd.yaml", "control_socket"),
+    ("mkdir -p evidence; mount -t tmpfs -o ro tmpfs evidence", "evidence_dir"),
+])
+def test_a_systemctl_reload_that_fails_raises_the_routers_alarm(pair: Mesh, slip: str, named: str) -> None:
+    a = pair["a"]
+    a.start()
+    a.host.run(f"cd {a.folder}; sed -i /^observe_only/d tallyd.yaml; echo 'observe_only: true' >> tallyd.yaml; {slip}")
+    assert "status 0" not in systemctl_reload(a)
+    eventually(lambda: any(named in alarm["detail"] for alarm in a.events("alarm")), "the alarm")
+    assert a.status()["process"]["reload_failed"] and not a.status()["observe_only"]

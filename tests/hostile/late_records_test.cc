@@ -219,6 +219,9 @@ TEST(ALiarThatCallsAllEpochsSpent, StopsNoSealingForLong) {
   });
   const Outcome outcome = run.finish();
   EXPECT_GE(outcome.epochs_sealed_since(20), 35);
+  RogueRun without_the_lie("m3", {.f = 1, .duration_s = 70, .background_pps = 0});
+  const auto sealed = without_the_lie.finish().epochs_sealed_since(20);
+  known_bug("spent-liar", [&] { EXPECT_GE(outcome.epochs_sealed_since(20) + 1, sealed); });
 }
 
 // No attacker. A site hangs on the link from `gate` to `near`, which is cut for 4 s in every 5. In each cut one of the

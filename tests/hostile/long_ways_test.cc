@@ -37,9 +37,11 @@ TEST(AStreamWhoseCheapestWayIsTooLong, ArrivesByOneThatJustFits) {
 }
 
 TEST(AStreamWhoseOnlyWayIsTooLong, RaisesOneAlarm) {
-  const auto alarms = play(with_a_stream(cheap_chain()), kDelivery).events("alarm");
+  const Outcome outcome = play(with_a_stream(cheap_chain()), kDelivery);
+  const auto alarms = outcome.events("alarm");
   ASSERT_EQ(alarms.size(), 1);
   EXPECT_THAT(alarms[0].event.detail(), HasSubstr("way to r129 has over 128 routers"));
+  known_bug("only-way-too-long", [&] { EXPECT_LT(outcome.loss_since(0), 0.02); });
 }
 
 TEST(AStreamWhoseShortWayKeepsFailing, RaisesTheAlarmAgainOnlyAfterAQuietMinute) {

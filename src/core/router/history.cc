@@ -25,6 +25,7 @@ constexpr size_t kMostNamedInStatus = 64;
 void History::load(const std::map<std::string, std::string>& stored) {
   set_f_in_doubt(ledger_.f() > self_.certificate.max_compromised);
   refusals_.load(stored);
+  size_.load(stored);
   on_absence();
 }
 
@@ -64,6 +65,7 @@ void History::tell_standing() {
 
 void History::poll() {
   has_run_ |= is_known();
+  if (size_reviews_.due(clock_.now())) size_.poll();
   if (f_alarm_at_ && clock_.now() >= *f_alarm_at_) {
     f_alarm_at_.reset();
     journal_.note("alarm", fmt::format("it keeps max_compromised at {}{}, as it has no certificate of {}: start those "
@@ -213,6 +215,7 @@ std::vector<std::string> History::waits_for() const {
 }
 
 std::string History::resume(bool despite_partition) {
+  size_.poll();
   survey();
   const size_t joined = island_.size();
   const size_t all = mesh_size();

@@ -14,6 +14,7 @@
 #include "base/pacing.h"
 #include "router/absence.h"
 #include "router/journal.h"
+#include "router/mesh_size.h"
 #include "router/refusals.h"
 
 namespace tallymesh {
@@ -31,7 +32,8 @@ class History {
         topology_(topology),
         journal_(journal),
         absence_(self, clock, ledger_sync, flooding, topology),
-        refusals_(self, clock, links, ledger, ledger_sync, flooding, topology) {}
+        refusals_(self, clock, links, ledger, ledger_sync, flooding, topology),
+        size_(self, ledger, topology) {}
 
   void set_requires_ntp(bool requires_ntp) { requires_ntp_ = requires_ntp; }
   bool requires_ntp() const { return requires_ntp_; }
@@ -86,7 +88,7 @@ class History {
   bool is_linked(RouterId router);
   bool weigh_f(size_t f);
   void set_f_in_doubt(bool is_in_doubt);
-  size_t mesh_size() const { return std::max<size_t>(island_.size() + away_.size(), self_.certificate.mesh_size); }
+  size_t mesh_size() const { return std::max<size_t>(island_.size() + away_.size(), size_.routers()); }
   bool has_heard_all() const { return level_at_ && clock_.now() >= *level_at_; }
   void forget_survey();
   void catch_up();
@@ -103,6 +105,8 @@ class History {
   Journal& journal_;
   Absence absence_;
   Refusals refusals_;
+  MeshSize size_;
+  Ticker size_reviews_{200ms};
   std::optional<Instant> refusal_alarm_at_;
   bool requires_ntp_ = true;
   bool is_resumed_ = false;
