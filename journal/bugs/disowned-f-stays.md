@@ -8,8 +8,8 @@
 
 **Cause.** The store held the figure, but not where it came from, and a lower one needs every router's certificate.
 
-**Fix.** A router stores the certificate by which it raises `f`. If something is disowned and that certificate no longer counts, a start goes back to the figure before.
+**Fix.** A router stores the certificate by which it raises `f`. If that certificate is disowned, a start goes back to the figure before.
 
 **Test.** `test_a_disowned_f_ends_though_the_router_that_had_it_is_off` in `test_disowning.py`.
 
-**Cost.** Each router lowers `f` at its own restart. Until the last has restarted they judge by different figures, and so may seal different sets. A rise that an earlier release stored has no certificate, and lasts as before.
+**Cost.** Each router lowers `f` at its own restart. Until the last has restarted they judge by different figures, and so [may seal different sets](disowned-f-splits-seals.md). A rise that an earlier release stored has no certificate, and lasts as before.

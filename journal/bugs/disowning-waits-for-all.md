@@ -13,3 +13,5 @@
 **Test.** `test_the_mesh_runs_on_when_a_pardon_is_disowned_and_a_router_is_off` in `test_rotation.py`.
 
 **Cost.** A router that restarts again meanwhile has no proof of its store, and needs a neighbour to vouch.
+
+**A second reader.** The changed test is stricter than before: it runs no `resume`, and wants all six routers running.

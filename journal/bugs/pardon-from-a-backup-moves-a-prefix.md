@@ -12,4 +12,6 @@
 
 **Test.** `test_a_backup_signs_no_pardon_until_it_has_the_terms_that_are_in_use` in `test_stale_folder.py`. The tester's script expects the command to succeed, and now stops at the refusal.
 
-**Cost.** One more question to each router. `tally keygen --replace` asks no router, and a change that no router asked has seen cannot show: both rest on the guide's steps for a backup.
+**Cost.** One more question to each router. `tally keygen --replace` [asks no router](replace-from-a-backup-moves-a-prefix.md), and a change that no router asked has seen cannot show: both rest on the guide's steps for a backup.
+
+**A second reader.** With the refusal required and the `keygen` that it advises added, the script holds: the owner keeps its packets.

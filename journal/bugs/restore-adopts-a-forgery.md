@@ -13,3 +13,5 @@
 **Test.** `test_a_forgery_that_was_copied_into_the_folder_is_not_taken_for_the_folders_own` in `test_disowning.py`. The tester's script now stops at that refusal.
 
 **Cost.** True certificates that were copied in need `--adopt` too. A folder of 0.1.0 that has never been rotated has no whole notes, and still cannot tell.
+
+**A second reader.** With the refusal required and the backup's file put back, the script holds: the forgery is refused, and the victim keeps its packets.

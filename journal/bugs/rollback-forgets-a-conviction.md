@@ -13,3 +13,5 @@
 **Test.** None in the suite, which has no programs of 0.2.0. The tester's script has the old steps written in. Its control is the new steps, and keeps both the conviction and the order.
 
 **Cost.** None. What 0.2.0 makes of later customers' counts was not tried.
+
+**A second reader.** With the guide's new steps, the script holds on the programs of 0.2.0.

@@ -16,3 +16,5 @@
 **Test.** `test_a_rotation_asks_for_the_evidence_of_a_pardoned_conviction_and_routers_miss_it` in `test_stale_folder.py`. `test_a_rotation_spoils_no_evidence_that_its_pardon_does_not_mention` is expected to fail. The tester's script now stops at the refusal.
 
 **Cost.** One more refusal.
+
+**A second reader.** With the refusal required and then one more router asked, the script holds: the evidence verifies.

@@ -234,14 +234,20 @@ wire::SignatureIds KeyFolder::retirements() const {
   return ids;
 }
 
+// Only each router's latest counts: evidence may hold one with terms that have been taken back since.
 void KeyFolder::require_no_later_terms(const std::vector<pb::Signed>& held) const {
+  std::map<std::string, pb::Certificate> latest;
   for (const pb::Signed& envelope : held) {
     const auto theirs = wire::peek<pb::Certificate>(envelope);
     if (!theirs || !issued_.contains(theirs->name())) continue;
-    const pb::Certificate& own = issued_.at(theirs->name());
-    if (theirs->id() != own.id() || theirs->serial() <= own.serial() || has_left(own) ||
-        terms_in(*theirs) == terms_in(own) || !key_.has_signed(envelope, *pb::Certificate::descriptor()))
-      continue;
+    pb::Certificate& known = latest.try_emplace(theirs->name(), issued_.at(theirs->name())).first->second;
+    if (theirs->id() == known.id() && theirs->serial() > known.serial() &&
+        key_.has_signed(envelope, *pb::Certificate::descriptor()))
+      known = *theirs;
+  }
+  for (const auto& [name, theirs] : latest) {
+    const pb::Certificate& own = issued_.at(name);
+    if (has_left(own) || terms_in(theirs) == terms_in(own)) continue;
     throw BadInput(path(), fmt::format("this folder is older than the certificate of {} that the routers hold, and "
                                        "could certify old links and prefixes again; use the latest folder, or copy in "
                                        "the routers' files and run `tally keygen` with the latest mesh file",

@@ -1,13 +1,15 @@
 """What a thief's signature has done to a router's store is undone with it."""
 import json
 import shutil
+from pathlib import Path
 
-from labs import tally, wait_until
+from known_bug import known_bug
+from labs import rows, tally, wait_until
 from plain_mesh import ask
 from small_mesh import NAMES, SmallMesh, mesh  # noqa: F401 (a fixture)
 from test_lapsed import await_lapsed, convict_y, pardon_x_without_knowing_of_y
-from test_rotation import (alarms, avoided, await_running, certify_another_cost, hand_out, other_copy, restart,
-                           rotate)
+from test_rotation import (adopt_all, alarms, avoided, await_running, certify_another_cost, hand_out, other_copy,
+                           restart, rotate)
 
 
 def disown_and_restart(mesh: SmallMesh) -> None:
@@ -80,19 +82,80 @@ def test_a_lapse_is_back_when_the_pardon_that_killed_its_key_is_disowned(mesh: S
     assert "damaged" not in alarms(mesh, "a")
 
 
-def test_a_disowned_f_ends_though_the_router_that_had_it_is_off(mesh: SmallMesh) -> None:
-    convict_y(mesh)
-    stolen, file = other_copy(mesh), mesh.folder / "thief.yaml"
+def certify_f_at_e(mesh: SmallMesh, keys: Path, f: int, cost: int = 1) -> None:
+    file = mesh.folder / "raised.yaml"
     plan = json.loads((mesh.folder / "mesh.yaml").read_text())
-    file.write_text(json.dumps(plan | {"protocol": {"max_compromised": 32}}))
-    tally("keygen", file, "--out", stolen, "--no-convictions")
-    shutil.copy(stolen / "routers/e/router.cert", mesh.folder / "e")
+    plan["links"][-1]["cost"] = cost
+    file.write_text(json.dumps(plan | {"protocol": {"max_compromised": f}}))
+    tally("keygen", file, "--out", keys, "--no-convictions")
+    shutil.copy(keys / "routers/e/router.cert", mesh.folder / "e")
     restart(mesh, "e")
+    latest = (mesh.folder / "e/router.cert").read_bytes().hex()
+    wait_until(lambda: all(latest in ask(mesh.socket(name), "signed")["certificates"] for name in NAMES))
+    wait_until(lambda: all(times_risen_to(mesh, name, f) for name in "abcd"))
+
+
+def times_risen_to(mesh: SmallMesh, name: str, f: int) -> int:
+    return int((mesh.folder / name / "events.jsonl").read_text().count(f"max_compromised is now {f},"))
+
+
+def lapse_y_by_a_forged_f(mesh: SmallMesh) -> None:
+    convict_y(mesh)
+    certify_f_at_e(mesh, other_copy(mesh), 32)
     await_lapsed(mesh, "lapsed:y")
     mesh.kill("e")
+    await_running(mesh, "abc")
+
+
+def test_a_disowned_f_ends_though_the_router_that_had_it_is_off(mesh: SmallMesh) -> None:
+    lapse_y_by_a_forged_f(mesh)
     disown_and_restart(mesh)
     await_running(mesh, "abcd")
     mesh.await_blame("convicted:y")
+
+
+def test_neighbours_seal_alike_while_only_one_is_rid_of_a_disowned_f(mesh: SmallMesh) -> None:
+    def seals(name: str) -> dict[int, str]:
+        events = rows(mesh.folder / name / "events.jsonl")
+        return {one["epoch"]: one["excluded"] for one in events if one["event"] == "epoch" and one["epoch"] > since}
+
+    lapse_y_by_a_forged_f(mesh)
+    assert rotate(mesh, "--disown", "--despite-partition").returncode == 0
+    hand_out(mesh)
+    restart(mesh, "d")
+    mesh.await_blame("convicted:y", at="d")
+    since = mesh.status("d")["mesh_time"] + 8
+    wait_until(lambda: seals("c").keys() & seals("d").keys())
+    epoch = max(seals("c").keys() & seals("d").keys())
+    with known_bug("disowned-f-splits-seals"):
+        assert seals("c")[epoch] == seals("d")[epoch]
+
+
+def raise_f_by_a_certificate_that_is_then_replaced(mesh: SmallMesh) -> None:
+    other = other_copy(mesh)
+    for cost in (1, 7):
+        certify_f_at_e(mesh, other, 4, cost)
+    await_running(mesh, NAMES)
+    tally("avoid", "d", "--keys", other, *mesh.sockets(*NAMES))
+
+
+def test_a_true_f_outlasts_the_disowning_of_something_else(mesh: SmallMesh) -> None:
+    raise_f_by_a_certificate_that_is_then_replaced(mesh)
+    codes = [line.split()[0] for line in rotate(mesh).stdout.splitlines() if "the certificate of" in line]
+    assert rotate(mesh, "--disown", "--adopt", *codes).returncode == 0
+    hand_out(mesh)
+    restart(mesh, "d")
+    await_running(mesh, "d")
+    assert times_risen_to(mesh, "d", 4) == 1 and "max_compromised from" not in alarms(mesh, "d")
+
+
+def test_a_router_names_a_rise_of_f_that_a_rotation_has_left_out(mesh: SmallMesh) -> None:
+    raise_f_by_a_certificate_that_is_then_replaced(mesh)
+    assert rotate(mesh, "--offline", at="").returncode == 0
+    mesh.kill("e")
+    hand_out(mesh)
+    wait_until(lambda: "the rise of max_compromised from 2" in alarms(mesh, "d"))
+    assert adopt_all(mesh, command="keep", at="d").count("kept: the certificate of e") == 2
 
 
 def test_an_order_is_back_when_those_that_replaced_it_are_disowned_unless_it_was_undone(mesh: SmallMesh) -> None:

@@ -38,6 +38,30 @@ def test_a_backup_signs_no_pardon_until_it_has_the_terms_that_are_in_use(mesh: S
     assert 7 in [link.cost for link in certificate_in(mesh.keys / "routers/d").links]
 
 
+def test_a_backup_signs_a_pardon_though_evidence_holds_terms_that_were_taken_back(mesh: SmallMesh) -> None:
+    lost = other_copy(mesh)
+    certify_another_cost(mesh, lost)
+    mesh.plant("d")
+    mesh.await_blame("convicted:d", at="abc")
+    tally("keygen", mesh.folder / "mesh.yaml", "--out", lost)
+    for name in "cd":
+        shutil.copy(lost / "routers" / name / "router.cert", mesh.folder / name)
+        assert ask(mesh.socket(name), "reload") == {}
+    latest = {(mesh.folder / name / "router.cert").read_bytes().hex() for name in "cd"}
+    wait_until(lambda: latest <= set(ask(mesh.socket("c"), "signed")["certificates"]))
+    done = tally("pardon", "d", *mesh.sockets(*"abc"), check=False)
+    assert done.returncode == 0, done.stderr
+
+
+def test_a_key_that_is_replaced_from_a_backup_brings_no_old_terms_back(mesh: SmallMesh) -> None:
+    certify_another_cost(mesh, other_copy(mesh))
+    tally("keygen", "--replace", "d", "--out", mesh.keys)
+    done = tally("pardon", "--file", mesh.keys / "pardons/d-2.pardon", *mesh.sockets(*"abc"), check=False)
+    costs = [link.cost for link in certificate_in(mesh.keys / "routers/d").links]
+    with known_bug("replace-from-a-backup-moves-a-prefix"):
+        assert "older than the certificate" in done.stderr or 7 in costs
+
+
 def test_a_removed_router_does_not_keep_f_high(mesh: SmallMesh) -> None:
     assert replan(mesh, NAMES, 4, "--no-convictions").returncode == 0
     install_in_turn(mesh, "e")

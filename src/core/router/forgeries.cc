@@ -44,8 +44,8 @@ void Forgeries::write(const Entries& stored, const std::string& key, const std::
 
 // Each forgery goes after what rests on it, so a start that is cut short leaves the rest to the next.
 std::optional<Forgeries::Entries> Forgeries::erase_from(const Entries& stored) {
+  load_sources_of_f(stored);
   if (self_.operator_key.retired().empty()) return std::nullopt;
-  lower_f(stored);
   for (const auto& [key, value] : stored) {
     pb::Record message;
     if (!wire::parse(message, as_bytes(value))) continue;
@@ -62,24 +62,26 @@ std::optional<Forgeries::Entries> Forgeries::erase_from(const Entries& stored) {
   return std::exchange(rest_, std::nullopt);
 }
 
-// That very certificate need not be disowned: no router lists one that the thief has replaced since.
-void Forgeries::lower_f(const Entries& stored) {
-  if (self_.operator_key.disowned().empty()) return;
+// Goes back to the f from before a disowned one. One that operator.pub only lacks may be the operator's own.
+void Forgeries::load_sources_of_f(const Entries& stored) {
   size_t followed = Ledger::f_in(stored);
   for (size_t f = 1; f < limits::kHighestF; ++f) {
     const auto rise = stored.find(key_of_rise_from(f));
     pb::Signed envelope;
-    if (rise == stored.end() || !wire::parse(envelope, as_bytes(rise->second)) ||
-        self_.operator_key.has_signed(envelope, *pb::Certificate::descriptor()))
+    if (rise == stored.end() || !wire::parse(envelope, as_bytes(rise->second))) continue;
+    if (!self_.operator_key.disowned().contains(wire::signature_id(envelope))) {
+      sources_of_f_[f] = std::move(envelope);
       continue;
+    }
     if (f < followed) write(stored, std::string(Ledger::kFollowedKey), std::to_string(followed = f));
     ledger_.store_aside(rise->first, "");
   }
 }
 
 void Forgeries::note_source_of_f(const wire::Certificate& certificate) {
-  if (certificate.max_compromised > ledger_.f())
-    ledger_.store_aside(key_of_rise_from(ledger_.f()), certificate.envelope.SerializeAsString());
+  if (certificate.max_compromised <= ledger_.f()) return;
+  sources_of_f_[ledger_.f()] = certificate.envelope;
+  ledger_.store_aside(key_of_rise_from(ledger_.f()), certificate.envelope.SerializeAsString());
 }
 
 // A finding may hold the only copies of its accusations, and some may be true though it is not.

@@ -24,12 +24,14 @@ class Forgeries {
   std::optional<Entries> erase_from(const Entries& stored);
   // Before the ledger follows this certificate's f.
   void note_source_of_f(const wire::Certificate& certificate);
+  // The certificates by which the router has raised f, by the figure before. The map may have later ones by now.
+  const std::map<size_t, pb::Signed>& sources_of_f() const { return sources_of_f_; }
   // Now and then.
   void renew_evidence();
 
  private:
   void write(const Entries& stored, const std::string& key, const std::string& value);
-  void lower_f(const Entries& stored);
+  void load_sources_of_f(const Entries& stored);
   void set_aside(const Entries& stored, const pb::Record& evidence);
   void forget_forged_convict(const Entries& stored, const verdict::Record& finding);
   void recall_convictions(const Entries& stored, const verdict::Record& pardon);
@@ -38,6 +40,7 @@ class Forgeries {
   const wire::Self& self_;
   verdict::Ledger& ledger_;
   const routing::Topology& topology_;
+  std::map<size_t, pb::Signed> sources_of_f_;
   std::optional<Entries> rest_;                // during erase_from()
   std::map<std::string, pb::Record> aside_;    // by their keys on the disk
   std::optional<uint64_t> certificates_seen_;  // when those were last tried

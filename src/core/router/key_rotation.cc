@@ -108,6 +108,7 @@ wire::OperatorsWords KeyRotation::held() const {
       words.convicts.emplace(number(record.parties[0].id), record.parties[0].generation);
   }
   for (const verdict::Record* finding : ledger_.waiting_findings()) add_record(finding->message);
+  for (const auto& [before, source] : forgeries_.sources_of_f()) add(words.certificates, source);
   for (size_t id = 0; id < topology_.size(); ++id) {
     if (const auto* certificate = topology_.certificate(wire::router_id(id)))
       add(words.certificates, certificate->envelope);
@@ -156,6 +157,15 @@ void KeyRotation::tell_what_is_amiss(const wire::OperatorKey& key) {
       forged.insert("the certificate of " + certificate->name);
     } else if (is_rotated && !key.kept().contains(signature)) {
       left_out.insert("the certificate of " + certificate->name);
+    }
+  }
+  for (const auto& [before, source] : forgeries_.sources_of_f()) {
+    if (ledger_.f() <= std::max<size_t>(before, self_.certificate.max_compromised)) continue;
+    const std::string rise = fmt::format("the rise of max_compromised from {}", before);
+    if (key.disowned().contains(wire::signature_id(source))) {
+      forged.insert(rise);
+    } else if (!key.has_signed(source, *pb::Certificate::descriptor())) {
+      left_out.insert(rise);
     }
   }
   tell_of_left_out(left_out);
