@@ -11,3 +11,5 @@
 **Tests.** `AMeshThatStepsToItsHostsTime.*` steps by 4 s both ways, an hour and 28 years. The tests of `HostsWhoseTimeServersDiffer` have their errors of 10 to 30 s back.
 
 **Cost.** In a mesh that has stepped: eight bytes a second on each link, and a few in each advertisement. A router that comes with an empty disk shakes hands twice.
+
+A second reader checked the tests that this fix edited. `SealsNothingIfThatIsBehindEither` now empties most disks, so `SealsNothingIfThatIsALittleBehind…` has the case in which they are kept. The others are as strict as before.

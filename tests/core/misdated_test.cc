@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "core/keeper.h"
+#include "known_bug.h"
 
 namespace tallymesh::verdict {
 namespace {
@@ -209,6 +210,16 @@ TEST(AnothersVerdictWithoutBlame, IsInEverySealWhileTheClockComesRoundToItsDateA
   std::set<std::string> seals;
   for (int round = 0; round < 7; ++round) seals.merge(next_seals(keeper));
   EXPECT_EQ(seals, what_it_excludes(keeper));
+}
+
+TEST(AnothersVerdictWithoutBlame, IsInEverySealThoughNoneWasMadeAroundItsDate) {
+  Keeper keeper;
+  keeper.keep(declaration({1, 2}));
+  keeper.step_clock(-50s);
+  std::set<std::string> seals;
+  for (int round = 0; round < 7; ++round) seals.merge(next_seals(keeper));
+  ASSERT_THAT(seals, testing::IsSupersetOf(what_it_excludes(keeper)));
+  known_bug("verdict-missing-from-seals", [&] { EXPECT_EQ(seals, what_it_excludes(keeper)); });
 }
 
 TEST(AnothersVerdictWithoutBlame, StopsNoSealByADateThatTheMeshHasNeverSeen) {

@@ -231,6 +231,27 @@ TEST(AMeshWhoseTimeIsAGuess, SealsNothingIfThatIsBehindEither) {
   EXPECT_EQ(mesh.routers_that(is_sealing), kCoreAndEdges);
 }
 
+// By those clocks the last seals came after the reboot.
+TEST(AMeshWhoseTimeIsAGuess, SealsNothingIfThatIsALittleBehindAndARouterRestarts) {
+  NineClocks mesh({NineClocks::reboot("pqrbcdez", 40, -25, 200, 3), "{at_s: 40, partition: [a], for_s: 6}",
+                   "{at_s: 80, crash: [z], for_s: 1}"});
+  for (const Duration until : {79s, 100s}) {
+    mesh.run.run_until(until);
+    EXPECT_EQ(mesh.routers_that(is_sealing), "");
+  }
+}
+
+// The others cannot tell a and p, which are resumed with a wrong time, from liars.
+TEST(AMeshWhoseDisksRefuteItsClocks, SealsNoFutureEpochOnTheWordOfFRouters) {
+  NineClocks mesh({NineClocks::reboot("qrbcdez", 10, -3600, 200, 3), NineClocks::reboot("ap", 10, 86'400, 200),
+                   "{at_s: 10, partition: [a, p], for_s: 15}"});
+  const double began = mesh.status('z').mesh_time();
+  mesh.run.run_until(20s);
+  ASSERT_EQ(mesh.run.router("a")->resume(true), "");
+  mesh.run.run_until(60s);
+  known_bug("liar-moves-refuted-clocks", [&] { EXPECT_LT(mesh.status('z').sealed_epoch(), began + 60); });
+}
+
 // c has failed its links once. It and d then follow the other four, one a moment before the other.
 TEST(ANeighbourThatStepsFirst, MakesNoLinkUnstable) {
   Sketch map;

@@ -19,11 +19,13 @@ static_assert(kSpeakUpBefore + limits::kDelta < kCountHostsAt);
 constexpr Duration kSpentInAdvance = 2 * limits::kPulsePeriod * 1s;  // by the disk, at most
 
 const std::string kShiftKey = std::string(verdict::Ledger::kAsideKeys) + "shift";
+const std::string kUncheckedKey = std::string(verdict::Ledger::kAsideKeys) + "unchecked-clock";
 
 }  // namespace
 
 // So that routers which restart with the right time need no step to rejoin. A wrong shift costs just that step.
-void TimeSource::load_shift(const std::map<std::string, std::string>& stored) {
+void TimeSource::load(const std::map<std::string, std::string>& stored) {
+  is_noted_unchecked_ = stored.contains(kUncheckedKey);
   const auto entry = stored.find(kShiftKey);
   if (entry == stored.end()) return;
   int64_t shift_s = 0;
@@ -35,7 +37,7 @@ void TimeSource::load_shift(const std::map<std::string, std::string>& stored) {
 // A host's clock by which it has sealed since the host booted is as good as before the restart.
 void TimeSource::on_start(const Ranges& spent, bool has_run_on) {
   if (!spent.empty()) first_spent_ = spent[0].from;
-  if (!has_run_on) return;
+  if (!has_run_on || is_noted_unchecked_) return;
   const MeshTime booted = clock_.mesh_of(Instant(0s));
   for (const auto& range : spent) {
     const bool has_begun = MeshTime(static_cast<int64_t>(range.from) * 1s) <= clock_.mesh() + kSpentInAdvance;
@@ -53,7 +55,17 @@ void TimeSource::poll(bool is_sealing, std::optional<link::Dissent> dissent) {
     flooding_.readvertise(routing::Flooding::News::kGood);
   }
   alarm_if_contradicted();
+  note_if_unchecked(is_sealing);
   count_hosts();
+}
+
+// By a host's clock that is behind, old seals seem to have come since its boot. The next start must not trust those.
+void TimeSource::note_if_unchecked(bool is_sealing) {
+  const bool is_borne_out = is_sealing || is_checked_ || Clock::knows(clock_.basis());
+  const bool is_unchecked = !is_borne_out || std::chrono::abs(clock_.adjusted()) > Clock::kTolerance;
+  if (is_unchecked == is_noted_unchecked_ || !ledger_.may_store_aside()) return;
+  is_noted_unchecked_ = is_unchecked;
+  ledger_.store_aside(kUncheckedKey, is_unchecked ? "1" : "");
 }
 
 bool TimeSource::may_speak_up() const {
@@ -83,7 +95,10 @@ void TimeSource::alarm_if_contradicted() {
 
 void TimeSource::count_hosts() {
   const Epoch round = clock_.epoch() / kTimeRound;
-  if (clock_.epoch() % kTimeRound < kCountHostsAt || std::exchange(counted_round_, round) == round) return;
+  if (clock_.epoch() % kTimeRound < kCountHostsAt) return;
+  // One that has only just taken the mesh's time may have counted before its links were up.
+  const bool is_new = clock_.now() < took_time_ + (kTimeRound - kSpeakUpBefore) * 1s;
+  if (std::exchange(counted_round_, round) == round && (!is_new || step_at_ || !recounts_.due(clock_.now()))) return;
   const auto error = error_by_most_hosts();
   if (!error) return;
   step_ = -std::chrono::round<Shift>(*error);
@@ -156,6 +171,7 @@ void TimeSource::on_resume() {
 
 void TimeSource::on_step() {
   is_checked_ = false;
+  took_time_ = clock_.now();
   counted_round_.reset();
   step_at_.reset();
   kept_from_ = clock_.now() + limits::kDelta * 1s;

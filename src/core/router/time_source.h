@@ -18,7 +18,7 @@ class TimeSource {
              const routing::Topology& topology, Journal& journal)
       : self_(self), clock_(clock), ledger_(ledger), flooding_(flooding), topology_(topology), journal_(journal) {}
 
-  void load_shift(const std::map<std::string, std::string>& stored);
+  void load(const std::map<std::string, std::string>& stored);
   // With the epochs that its disk calls spent. `has_run_on` if its host may have been up since it sealed the last.
   void on_start(const Ranges& spent, bool has_run_on);
   void poll(bool is_sealing, std::optional<link::Dissent> dissent);
@@ -37,6 +37,7 @@ class TimeSource {
   Clock::Basis find_basis() const;
   void set_basis(Clock::Basis basis, routing::Flooding::News news);
   void alarm_if_contradicted();
+  void note_if_unchecked(bool is_sealing);
   void count_hosts();
   bool may_speak_up() const;
   std::optional<Duration> error_by_most_hosts() const;
@@ -50,6 +51,8 @@ class TimeSource {
   Instant kept_from_ = clock_.now() + limits::kDelta * 1s;  // if it seals until then
   uint64_t first_spent_ = 0;
   std::optional<Epoch> counted_round_;
+  Instant took_time_ = Instant::never();  // by any step
+  Ticker recounts_{200ms};
   std::optional<Instant> step_at_;
   Shift step_{};  // that is due then
   Shift stored_shift_{};
@@ -57,7 +60,8 @@ class TimeSource {
   Instant stepped_ = Instant::never();  // to the host's time
   Duration rest_{};                     // after that, before it asks for another such step
   bool has_alarmed_ = false;
-  bool is_checked_ = false;  // by the operator, or by seals before a restart. A step ends it
+  bool is_checked_ = false;          // by the operator, or by seals before a restart. A step ends it
+  bool is_noted_unchecked_ = false;  // the disk says that nothing bears the host's clock out
   Ticker searches_{200ms};
   std::optional<Instant> support_overdue_;
 };
