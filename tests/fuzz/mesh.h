@@ -72,7 +72,7 @@ class Mesh {
     Node& node = (*this)[router];
     node.wire = &wire_;
     node.written.reset();
-    const Boot boot{{++boots_, 1}, now_, MeshTime(now_.time_since_epoch() + 1'700'000'000s), node.disk};
+    const Boot boot{{++boots_, 1}, now_, MeshTime(now_.uptime() + 1'700'000'000s), node.disk};
     node.router.emplace(configs[number(router)], boot, node, stage);
   }
 
