@@ -1,8 +1,11 @@
 """Shapes the suite for `pytest -n N --dist loadgroup`, which hands out single cases in the order given here."""
 import pytest
 
+pytest.register_assert_rewrite("true_answers")
+
 # Parts of the names of the longest cases, longest first. They start first, so that no worker ends long after the rest.
 LONGEST = [
+    "test_every_answer_is_true",
     "test_long_flows", "test_calm_after_storm", "[one-customer-", "[honest-storm-", "[colluding-rewrite-", "[rolling-",
     "[healing-", "[split-", "[only-way-", "[room-to-spare-",
     "seal_different_sets", "in_a_slow_mesh", "test_no_more_arrives",

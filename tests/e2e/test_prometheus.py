@@ -13,9 +13,9 @@ from labs import ROOT, rows, scenario_file, tally, wait_until
 RULES = ROOT / "packaging" / "alerts.yaml"
 
 
-def fetch(address, path):
+def fetch(address, path, patience_s=10):
     direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-    return direct.open(f"http://{address}{path}", timeout=10).read()
+    return direct.open(f"http://{address}{path}", timeout=patience_s).read()
 
 
 @pytest.fixture(scope="module")

@@ -10,6 +10,7 @@ from typing import Any
 
 import pytest
 import small_mesh
+from known_bug import known_bug
 from labs import BIN, ROOT, Lab, scenario_file, tally, wait_until
 from small_mesh import SmallMesh, mesh  # noqa: F401
 from test_proven_blame import answer, keep_only_the_public_key, on_status, verdict
@@ -97,6 +98,38 @@ def test_a_site_that_is_cut_off_does_not_speak_for_the_mesh(with_a_site: SmallMe
     assert answer("show", "exclusions", *with_a_site.sockets(*"pqra"))["complete"]
     compared = tally("agree", "--json", *with_a_site.sockets(*"pqrabcdx"), check=False)
     assert (compared.returncode, json.loads(compared.stdout)["not_heard"]) == (1, list("pqr"))
+
+
+def test_neither_half_of_an_even_split_speaks_for_the_mesh(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    with contextlib.closing(SmallMesh(tmp_path, "abcdpqrs", "ab bc cd da dp pq qr rs sp".split())) as made:
+        monkeypatch.setenv("TALLY_KEYS", str(made.keys))
+        made.kill("p")
+        made.plant("s")
+        made.await_blame("convicted:s", at="qr")
+        wait_until(lambda: all(made.status(name)["reachable_routers"] == 4 for name in "abcd"))
+        assert incomplete("show", "exclusions", *made.sockets("a"))["may_be_behind"]
+        both = answer("show", "exclusions", *made.sockets(*"abcdqr"))
+        assert [row["id"] for row in both["exclusions"]] == ["convicted:s"]
+
+
+def test_a_site_does_not_speak_for_the_mesh_before_its_links_time_out(with_a_site: SmallMesh) -> None:
+    """That lasts for `dead_time_ms` at most, so q's socket is made to go on giving its reach of then."""
+    reach = {key: with_a_site.status("q")[key] for key in ("joined_routers", "reachable_routers", "links_up")}
+    cut_off(with_a_site, "pqr")
+    tally("avoid", "b", *with_a_site.sockets("a"))
+    unaware = with_a_site.liar("q", on_status(lambda reply: reply.update(reach)))
+    said = tally("show", "orders", *with_a_site.sockets(unaware), check=False)
+    with known_bug("site-before-the-timeout"):
+        assert said.returncode == 3
+
+
+def test_a_full_list_of_harm_is_a_caveat(mesh: SmallMesh) -> None:
+    mesh.plant("x")
+    mesh.await_blame("convicted:x")
+    rows = [{"customer": f"c{n}", "routers": list("abc"), "dropped": 9} for n in range(256)]
+    sockets = mesh.sockets(mesh.liar("a", on_status(lambda reply: reply.update(harm=rows))), "b")
+    assert "only the 256 worst counts of harm are kept at a" in tally("explain", *sockets).stderr
+    assert not any("256 worst" in caveat for caveat in answer("explain", *mesh.sockets(*"ab"))["caveats"])
 
 
 def test_a_site_that_has_restarted_behind_a_cut_knows_that_it_is_not_the_mesh(with_a_site: SmallMesh) -> None:

@@ -133,5 +133,9 @@ TEST(AnIngressWithAFullBook, IsSaidToHaveLeftSomeOut) {
   EXPECT_THAT(hurt.unknown_text(), HasSubstr("Only the 256 worst counts are kept at a."));
 }
 
+TEST(AnIngressWithAFullBook, IsNotSaidToHaveSeenNoDamage) {
+  EXPECT_EQ(hurt_by("convicted", {"elsewhere"}, std::vector<Json>(256, kUntraced)).tied_text(), "Not known.");
+}
+
 }  // namespace
 }  // namespace tallymesh::incident

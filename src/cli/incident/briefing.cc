@@ -174,9 +174,7 @@ bool Briefing::find_support(Accounts& accounts) {
     support = signatures.weigh(accounts);
     if (subject_ != Of::kLinks) find_hidden_verdicts(accounts, support);
     accounts.support = support;
-    Duration patience = support.may_lack_a_verdict()   ? kTimeToSpread
-                        : support.has_enough_signers() ? 0s
-                                                       : kTimeToSettle;
+    Duration patience = support.may_lack_a_verdict() ? kTimeToSpread : support.may_be_behind() ? kTimeToSettle : 0s;
     const Items later = newcomers(first, claims);
     for (const auto& [item, time] : claims) {
       if (!accounts.lacks_signers(item)) continue;

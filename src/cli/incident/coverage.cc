@@ -93,6 +93,10 @@ Names Coverage::caveats() const {
     all.push_back(fmt::format("the list `{}` is cut: it lacks {} more{}", list, cut.left_out,
                               cut.routers.empty() ? "" : ", of " + in_words(cut.routers)));
   }
+  if (!full_books_.empty()) {
+    all.push_back(fmt::format("only the {} worst counts of harm are kept at {}, so others may have been hurt too",
+                              limits::kMostHarms, in_words({full_books_.begin(), full_books_.end()})));
+  }
   if (support_ && support_->may_be_behind()) all.push_back(support_->text());
   return all;
 }

@@ -19,6 +19,8 @@ class Coverage {
 
   // A list lacks so many rows: that of one router, or else the answer's own.
   void add_cut(const std::string& list, size_t left_out, const std::string& router = "");
+  // These ingresses have dropped their lesser counts of harm for good, so no other answer would be more complete.
+  void add_full_books(const Names& ingresses) { full_books_.insert(ingresses.begin(), ingresses.end()); }
   // The answer has found nothing. `has_gaps` if those heard cannot speak for all of the time in question.
   void set_empty(bool has_gaps = false);
 
@@ -60,6 +62,7 @@ class Coverage {
   Names nameless_;        // in words, the sockets that go by their paths
   std::optional<Support> support_;
   std::map<std::string, Cut> cuts_;  // by list
+  std::set<std::string> full_books_;
   bool is_empty_ = false;
   bool has_gaps_ = false;
 };

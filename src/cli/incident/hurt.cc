@@ -217,7 +217,7 @@ std::string finding_of(const Hurt& hurt) {
                        packets_text(total(hurt.cut_off, &pb::Harm::unreported)));
   }
   if (!hurt.untied.empty()) return "Not known. No trace ties damage to it, but it may have hurt those named below.";
-  if (hurt.is_early || !hurt.restarted.empty()) return "Not known.";
+  if (hurt.is_early || !hurt.restarted.empty() || !hurt.full_books.empty()) return "Not known.";
   return "No ingress that was heard reports damage on a route through it. One forgets after a day, or if it loses its "
          "disk, and a restart costs it its last few seconds.";
 }

@@ -107,6 +107,13 @@ wire::Certificate latest_for(const wire::Certificate& shown, const Mesh& mesh, c
   return shown;
 }
 
+// The other half of an even split may hold verdicts of its own.
+bool hears_only_half(const Accounts& accounts, size_t signers) {
+  return std::ranges::all_of(accounts.heard, [&](const Account& one) {
+    return 2 * std::max({one.partition(), accounts.heard.size(), signers}) <= one.status->mesh_routers();
+  });
+}
+
 // One that was not heard is taken to be where the others are.
 bool is_cut_off(const std::string& signer, const Accounts& accounts) {
   const auto own = std::ranges::find(accounts.heard, signer, &Account::name);
@@ -266,6 +273,7 @@ Support Signatures::weigh(const Accounts& accounts) {
   support.has_folder = support.is_checked && is_directory(mesh_.operator_key().parent_path() / "routers", denied);
   weigh_keys(accounts, support);
   std::erase_if(signers_, [&](const auto& one) { return conviction_of(one.first.first, one.first.second, accounts); });
+  const bool is_half = hears_only_half(accounts, signers_.size());
   const auto shown = convictions_shown(accounts);
   std::map<RouterId, size_t> not_shown;  // convictions, with the number of their signers
   for (auto one = signers_.begin(); one != signers_.end(); ++one) {
@@ -274,7 +282,7 @@ Support Signatures::weigh(const Accounts& accounts) {
     const double as_of = static_cast<double>(std::min<uint64_t>(latest.time_ms(), uint64_t{UINT32_MAX} * 1000)) / 1000;
     support.signers.push_back({certificate.name, number(certificate.id), as_of, holds});
     support.signers.back().exclusions = latest.exclusions();
-    support.signers.back().is_cut_off = is_cut_off(certificate.name, accounts);
+    support.signers.back().is_cut_off = is_half || is_cut_off(certificate.name, accounts);
     for (const auto& [router, generation] : convicts_in(latest)) {
       if (shown.contains(router)) {
         const std::vector<verdict::Record::Party>& blamed = shown.at(router)->proofs[0]->blamed;
