@@ -17,3 +17,5 @@ With 30 and 0.12 s, 30 and 0.2 s, or 20 and 0.35 s, everything was still lost at
 What is left to try is that bounded slew against liars, or to correct a stamp at each link by the difference that its ends have measured, which changes what statements and summaries mean.
 
 **Test.** `ALongLineWhoseClocksErrorsAddUp.DeliversFromEndToEnd`, in `tests/hostile/clock_stairs_test.cc`, is expected to fail. The test beside it shows that synchronised hosts end the loss.
+
+**Tried last.** [Dating packets by segment](../dates.md) ends this bug, but lets invented packets hide, so it was not merged. It is the way to go on.

@@ -24,3 +24,5 @@ A tester read that mend, and found no false debit in it: what the judge's own qu
 A prototype that infers the least loss from [the filters](alter-unsummed.md) passed that test, but not with junk that also overflows the judge's queue. It rests on a sample, was not tried for false debits, and was not kept.
 
 **Tried again.** [A deadline that is spread over the whole route](../long-routes.md#the-known-issues-of-routes-over-eight-routers-stay) brought a verdict, but let one faulty ingress frame sound segments of a route of 32. It was not kept.
+
+**Tried last.** [Dating packets by segment](../dates.md) ends this bug, but lets invented packets hide, so it was not merged. It is the way to go on.

@@ -23,3 +23,5 @@ An allowance for packets that cannot outlive a repair is [cover for a dropper](o
 **Test.** `AnIngressThatSendsOldPacketsOverVeryLongLinks.FramesNoOne` is expected to fail. On seeds 1 to 6, four sound segments and two correct routers become `lossy`. Its scenario is `tests/hostile/open/edge-of-life.yaml`.
 
 The acceptance scenario of this name, with links of 100 ms, fails on 6 of 200 seeds at d0ea2076: four by a verdict without blame, and two by lasting loss. Those were not traced, and the suite [counts them](../seeds.md).
+
+**Tried last.** [Dating packets by segment](../dates.md) ends this bug, but lets invented packets hide, so it was not merged. It is the way to go on.

@@ -11,3 +11,5 @@
 **Test.** `test_what_a_host_says_to_its_own_link_is_no_customers_loss`. It fails without the fix.
 
 **Cost.** A look at three bytes of each packet at an ingress.
+
+The tester's script demands status 0, and an answer with no packets from one router now has 3. It holds once that is allowed.

@@ -21,3 +21,5 @@ It would also need a new field in summaries, and is not kept.
 `IsNotCoveredByJunkThatIsOverdueAtOneEnd` is expected to fail. Counts cannot mend that, for the reason given under early-stamps.
 
 **Tried again.** [A deadline that is spread over the whole route](../long-routes.md#the-known-issues-of-routes-over-eight-routers-stay) brought a verdict, but let one faulty ingress frame sound segments of a route of 32. It was not kept.
+
+**Tried last.** [Dating packets by segment](../dates.md) ends this bug, but lets invented packets hide, so it was not merged. It is the way to go on.

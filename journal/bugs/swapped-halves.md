@@ -25,3 +25,5 @@ in tests/core/halves_test.cc is expected to fail.
 ingress](waiting-memory.md), and none for all. A first half that came twice, at an egress with no room to count its run, was joined to itself and
 delivered. And after a step back of the clock, old halves used up their ingress's room until the time had come round again.
 Another reader found no way round those three mends by reading.
+
+**Tried last.** [Dating packets by segment](../dates.md) ends this bug, but lets invented packets hide, so it was not merged. It is the way to go on.

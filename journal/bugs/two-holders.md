@@ -14,3 +14,5 @@ By reading, a second threshold for overdue packets would catch this scenario's s
 **Test.** `TwoHoldersOnALongRoute.LeaveNoSegmentThatLosesEverythingUnexcluded` is expected to fail. On seeds 1 to 6, there is no verdict in 80 s. Its scenario is `tests/hostile/open/two-holders.yaml`.
 
 **Tried again.** [A deadline that is spread over the whole route](../long-routes.md#the-known-issues-of-routes-over-eight-routers-stay) brought a verdict, but let one faulty ingress frame sound segments of a route of 32. It was not kept.
+
+**Tried last.** [Dating packets by segment](../dates.md) ends this bug, but lets invented packets hide, so it was not merged. It is the way to go on.

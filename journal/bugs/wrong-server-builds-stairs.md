@@ -1,6 +1,6 @@
 # wrong-server-builds-stairs: hosts with a wrong time server slewed apart, until packets expired
 
-**State:** partly fixed; the rest was not reached.
+**State:** partly fixed; the rest was tried and failed.
 **Known issue:** If the time server of over 15 hosts in a row drifts away slowly, their routers can follow it by 0.2 s a link, and packets along that row then expire.
 
 **How it showed.** A tester stepped 18 synchronised hosts of a line of 20 by 18 s. After 11 minutes every packet from end to end was lost, with no alarm.
@@ -14,3 +14,5 @@
 **Test.** `ALongLineWithAWrongTimeServer.DeliversIfThatIsFarOff`, with 18 and 180 s. `DeliversIfThatHasDriftedAway` is expected to fail.
 
 **Cost.** None.
+
+**Tried last.** [Dating packets by segment](../dates.md) ends this bug, but lets invented packets hide, so it was not merged. It is the way to go on.
