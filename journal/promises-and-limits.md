@@ -84,7 +84,7 @@ The stronger promise stands. A caveat is a limit only with a reason why no progr
 | L16 | Rebooted meshes; empty, full and hanging disks; snapshots | Bug | [waits-for-the-operator](bugs/waits-for-the-operator.md), [empty-pair-votes](bugs/empty-pair-votes.md), [full-disk-cuts-customers](bugs/full-disk-cuts-customers.md), [old-pair-votes](bugs/old-pair-votes.md) |  |
 | L17 | A lower `f` | Limit: a router that is away may have the higher one |  | [mixed-f](bugs/mixed-f.md) |
 | L18 | The mesh's time | Limit: routers have no source of time but their hosts | [few-know-the-time](bugs/few-know-the-time.md), [clock-lure](bugs/clock-lure.md) |  |
-| L19 | Seconds are not sealed again | That is promise 4 |  | [verdict-missing-from-seals](bugs/verdict-missing-from-seals.md) |
+| L19 | Seconds are not sealed again | That is promise 4 | [verdict-missing-from-seals](bugs/verdict-missing-from-seals.md) |  |
 | L20 | "Secrecy", all four | Never promised |  |  |
 | L21 | "Sizes" | Bounds that keep a liar from filling memory. Four can break a promise | [only-way-too-long](bugs/only-way-too-long.md), [finding-too-large](bugs/finding-too-large.md), [full-slots](bugs/full-slots.md), [hub-stall](bugs/hub-stall.md) |  |
 | R1 | Pages that were called fixed | Reopened | [spent-liar](bugs/spent-liar.md), [only-way-too-long](bugs/only-way-too-long.md) |  |
