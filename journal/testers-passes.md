@@ -24,6 +24,21 @@ More testers then tried to break the fixes: eight after the first pass, and six 
 
 Of 1,000 random runs from seed 314508151, six failed at f7404840, and five with a01601c2. Five of the six fail with both. The scenario of the other, 314508983, fails on 12 of 24 other seeds, and on 16 with a01601c2.
 
+## What the second pass's fixes cost
+
+The same method. All six runs held. The median CPU time of a run rose by 0.5%, which is within its range. Exclusion and naming came later in each run after the fixes than in any before. That was not traced.
+
+| | 5bf402fe | d6370d3d |
+|---|---|---|
+| bypassed, s | 0.41, 0.84, 0.69 | 0.35, 0.61, 0.31 |
+| excluded, s | 0.93, 0.80, 1.05 | 1.08, 1.29, 1.11 |
+| named, s | 2.2, 3.2, 2.4 | 3.8, 3.5, 3.8 |
+| lost | 14.0, 6.5, 11.0% | 16.9, 7.2, 16.7% |
+
+In [another comparison](dates.md) 5bf402fe itself took 1.3 to 1.5 s to exclude, and lost 17 to 21%.
+
+Of 1,000 random runs from seed 416879593, seven failed at d6370d3d, and six of those fail with 5bf402fe too. The other, 416880225, has a misrouter that resets its links and is not excluded. Its scenario holds on 24 other seeds, and fails on one of them with 5bf402fe.
+
 ## Simulated runs that changed their course
 
 - **`honest-storm`, seed 101,** was out for 3 s in its surge, against a limit of 2. The cause of the new course was two bytes that the clock fix added to every advertisement. They are now left out when the clock is right, and the seed holds again.
