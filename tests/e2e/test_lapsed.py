@@ -49,6 +49,8 @@ def test_a_conviction_that_a_pardon_lifts_unawares_is_shown_everywhere_until_it_
     await_lapsed(mesh, "lapsed:y")
     wait_until(lambda: (mesh.folder / "c/events.jsonl").read_text().count("y is lapsed") == 2)
     asked = mesh.sockets(*"abd")
+    # Until the links of c are back, these reach at most half of the mesh, and say so with status 3.
+    wait_until(lambda: tally("explain", *asked, check=False).returncode == 0)
     assert "tally pardon --uphold y" in " ".join(tally("explain", *asked).stdout.split())
     assert json.loads(tally("explain", "y", "--json", *asked).stdout)["lapsed"][0]["holders"] == ["a", "b", "d"]
     assert "lapsed:y" in tally("show", "exclusions", *asked).stdout
