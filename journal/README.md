@@ -92,7 +92,8 @@ written, so they name mechanisms and files that are gone.
 | [line-rate.md](line-rate.md) | Each target for one router's speed, with its attempts and roofline; and what 100 Gbit/s would need | Stands. Seven targets are missed |
 | [kernel-routes.md](kernel-routes.md) | Prefixes that fail over, and a full BGP table at the edge | Stands |
 | [routing-tables.md](routing-tables.md) | Following policy rules by asking the kernel, and not by copying them | Stands |
-| [ordinary-hosts.md](ordinary-hosts.md) | A firewall that is put back and not locked, source addresses, and slow and full disks | Stands, but for the firewall |
+| [ordinary-hosts.md](ordinary-hosts.md) | A firewall that is put back and not locked, source addresses, and slow and full disks | Stands, but for the firewall and the borrowed address |
+| [own-routes.md](own-routes.md) | The routes into the mesh: their metric, their source, aggregates, and comparing them with the kernel's | Stands |
 | [testing-trains-and-reroute.md](testing-trains-and-reroute.md) | What bad wires, crashes and damaged files did to trains, fast reroute, the store and the roster | Stands |
 | [testing-circuits-and-keys.md](testing-circuits-and-keys.md) | What faults and bad input did to threads, circuits, keys, orders and the NOC | A record |
 | [locked-firewall.md](locked-firewall.md) | A firewall that no flush reaches, and that a saved ruleset can hold | Stands |

@@ -31,6 +31,9 @@ routes: [10.0.0.0/8, "2001:db8::/32"]
 # Also route the prefixes of every router that comes into reach. `tally keygen` sets it if the mesh file has no `routes`.
 learn_routes: false
 
+# Route in parts what would take this router's own prefixes or neighbours from the host's routes. learn_routes implies it.
+split_routes: false
+
 # The devices that carry links, and no customers: tallyd's firewall lets nothing from the mesh out by them. Left out,
 # they are those whose subnet holds a neighbour. It is needed if one is behind a gateway, or on a device without ARP.
 # Write [] if customers are reached by the same device as a neighbour.

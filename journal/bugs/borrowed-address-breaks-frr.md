@@ -1,10 +1,13 @@
-# borrowed-address-breaks-frr
+# borrowed-address-breaks-frr: after a stop and a start, FRR announced a next hop that nobody could use
 
-**State:** not reached.
-**Known issue:** After `tallyd` is stopped and started, FRR can announce a wrong IPv6 next hop until it is restarted too.
+**State:** fixed.
 
-**How it showed.** A tester showed it on real routers, with a control that passes.
+**How it showed.** Found by a tester. 40 s after `tallyd` was stopped and started, FRR still announced `::ffff:10.2.0.1` as its IPv6 next hop, and no ping was answered.
 
-**Cause.** The TUN device borrows the peering address, and FRR forgets that address when the copy goes.
+**Cause.** The TUN device borrowed the peering address, and FRR forgets that address when the copy goes.
 
-**Test.** [The tester's script](../../tests/finds/hosts/borrowed-address-breaks-frr) is expected to fail. It has the steps.
+**Fix.** No address is borrowed. The routes into the mesh name a source: see [own-routes](../own-routes.md).
+
+**Test.** `test_frr_announces_its_ipv6_address_as_the_next_hop_after_a_stop_and_a_start` in [test_own_routes.py](../../tests/e2e/test_own_routes.py).
+
+**Cost.** A routing daemon's routes do not get that source by themselves. [The guide](../../docs/edge.md#beside-a-routing-daemon) has the lines for FRR and BIRD.

@@ -1,10 +1,13 @@
-# frr-route-is-displaced
+# frr-route-is-displaced: a route into the mesh made FRR withdraw its own
 
-**State:** not reached.
-**Known issue:** A route of `tallyd` displaces FRR's route to the same prefix, so an edge with a default route from FRR can lose every link.
+**State:** fixed.
 
-**How it showed.** A tester showed it on real routers, with a control that passes.
+**How it showed.** Found by a tester. An edge reached its neighbours by a default route from FRR. Another router was certified for 0.0.0.0/0, FRR took its route out of the kernel, and the edge lost every link.
 
 **Cause.** FRR reads a kernel route's distance from the top byte of its metric, and 2048 gives 0.
 
-**Test.** [The tester's script](../../tests/finds/hosts/frr-route-is-displaced) is expected to fail. It has the steps.
+**Fix.** The metric is 4270000000, which FRR reads as distance 254.
+
+**Test.** `test_a_route_of_frr_to_the_same_prefix_wins_even_a_floating_one` in [test_own_routes.py](../../tests/e2e/test_own_routes.py). The next there checks that an iBGP route does not displace the one by which its own next hop is reached.
+
+**Cost.** A route of the host's to the same prefix that used to lose now wins: one of FRR's, or one with a metric over 2048.

@@ -1,10 +1,13 @@
-# frr-takes-tally0-for-the-lan
+# frr-takes-tally0-for-the-lan: FRR gave an IPv6 customer the TUN device's next hop
 
-**State:** not reached.
-**Known issue:** FRR gives an IPv6 BGP customer a wrong next hop if its device's name sorts after the TUN device's.
+**State:** fixed.
 
-**How it showed.** A tester showed it on real routers, with a control that passes.
+**How it showed.** Found by a tester. A BGP customer on `vlan10` was given the link-local address of `tally0` as its next hop, and none of its pings was answered.
 
-**Cause.** FRR finds a session's device by its local address, which the TUN device has borrowed.
+**Cause.** FRR finds a session's device by its local address, which the TUN device had borrowed.
 
-**Test.** [The tester's script](../../tests/finds/hosts/frr-takes-tally0-for-the-lan) is expected to fail. It has the steps.
+**Fix.** That of [borrowed-address-breaks-frr](borrowed-address-breaks-frr.md).
+
+**Test.** `test_frr_gives_a_customer_the_next_hop_of_the_customers_own_device` in [test_own_routes.py](../../tests/e2e/test_own_routes.py).
+
+**Cost.** As there.

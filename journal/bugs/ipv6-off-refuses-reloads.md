@@ -1,10 +1,13 @@
-# ipv6-off-refuses-reloads: a host without IPv6 refuses a reload that adds an IPv6 route
+# ipv6-off-refuses-reloads: a host without IPv6 refused a reload that added an IPv6 route
 
-**State:** not reached.
-**Known issue:** On a host with IPv6 switched off, another router's new IPv6 prefix makes the whole reload fail, though `tallyd --check` passes.
+**State:** fixed.
 
-**How it showed.** A tester showed it on real routers in four runs of four, with a control that passes.
+**How it showed.** Found by a tester. Another router got a new IPv6 prefix. On a host with IPv6 switched off the whole reload failed, though `tallyd --check` passed.
 
-**Cause.** `Tun::set_routes` throws where `restore_routes` goes on. A test in `test_reloads.py` uses this refusal to see that a reload is rolled back, and will need another.
+**Cause.** A start went on past a refused route, and a reload did not.
 
-**Test.** [The tester's script](../../tests/finds/hosts/ipv6-off-refuses-reloads) is expected to fail.
+**Fix.** One function serves both. A route that is refused for lack of IPv6 raises an alarm and is tried again. Any other refusal of a new route still undoes the reload.
+
+**Test.** `test_a_host_without_ipv6_takes_a_reload_that_adds_an_ipv6_route` in [test_own_routes.py](../../tests/e2e/test_own_routes.py). `test_a_reload_that_is_refused_changes_nothing` used this refusal. It now gets one from an MTU that is too small for IPv6, and asserts the same.
+
+**Cost.** None.

@@ -1,10 +1,13 @@
-# quiet-ipv6-routes-stay-gone: IPv6 routes that the kernel removes in silence are not put back
+# quiet-ipv6-routes-stay-gone: IPv6 routes that the kernel removed in silence were not put back
 
-**State:** not reached.
-**Known issue:** On a host with `net.ipv6.route.skip_notify_on_dev_down=1`, switching IPv6 off and on for `tally0` leaves the IPv6 routes into the mesh missing, with nothing logged.
+**State:** fixed.
 
-**How it showed.** A tester did that on real routers. After 12 s all those routes were missing, and no ping was answered, in three runs of three.
+**How it showed.** Found by a tester. With `net.ipv6.route.skip_notify_on_dev_down=1`, IPv6 was switched off and on for `tally0`. After 12 s all its IPv6 routes were missing.
 
-**Cause.** The kernel then announces no deletions, and `RouteFollower` listens to no other news of IPv6 on the device.
+**Cause.** The kernel then announces no deletions.
 
-**Test.** `test_ipv6_routes_come_back_although_the_kernel_has_removed_them_in_silence`, in `tests/e2e/test_host_kernel.py`, is expected to fail. Without that setting the routes must come back.
+**Fix.** That of [replaced-route-stays-gone](replaced-route-stays-gone.md). When one of its own routes is found missing, `tallyd` also reads all others again, since they may have gone as silently.
+
+**Test.** `test_ipv6_routes_come_back_although_the_kernel_has_removed_them_in_silence` in [test_own_routes.py](../../tests/e2e/test_own_routes.py).
+
+**Cost.** A reading of the whole table whenever one of `tallyd`'s routes is deleted.

@@ -53,7 +53,10 @@ void check_forwarding(const DaemonConfig& config, std::vector<std::string>& warn
 
 void check_routes(const DaemonConfig& config, std::vector<std::string>& warnings) {
   wire::PrefixTable<wire::Prefix> routes;
-  for (const wire::Prefix& prefix : config.routes) routes.insert(prefix, prefix);
+  for (const wire::Prefix& prefix : config.routes) {
+    const bool would_be_split = config.splits_routes() && !is_default_route(prefix) && prefix.length < 128;
+    if (!would_be_split) routes.insert(prefix, prefix);
+  }
   for (const auto& [name, endpoint] : config.neighbors) {
     const auto route = routes.find(endpoint.address);
     if (!route) continue;

@@ -2,8 +2,6 @@
 
 #include <asio/post.hpp>
 
-#include "daemon/source_addresses.h"
-
 namespace tallymesh {
 namespace {
 
@@ -36,10 +34,9 @@ HostGuard::Seen HostGuard::look() {
   firewall_.install(policy_, wires);
   wires_.save(policy_);
   firewall_.admit_detours(interfaces);
-  lend_source_addresses(policy_.tun, policy_.prefixes, interfaces);
   Addresses own;
   for (const Interface& one : interfaces) {
-    if (is_dormant(one.address) || is_lent_to(policy_.tun, one)) continue;
+    if (is_dormant(one.address)) continue;
     const bool has_whole_subnet = one.is_loopback && wire::is_ipv4(one.address);
     own.insert(has_whole_subnet ? one.subnet : wire::Prefix{one.address, 128}, true);
   }

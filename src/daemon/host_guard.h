@@ -1,4 +1,4 @@
-// Keeps the firewall, the TUN device's addresses and the list of this host's own addresses, in step with its devices.
+// Keeps the firewall and the list of this host's own addresses in step with its devices.
 // Both can wait for the kernel's locks, so a thread of its own does it.
 #pragma once
 

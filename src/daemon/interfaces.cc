@@ -27,23 +27,28 @@ std::map<unsigned, Device> read_devices() {
 }  // namespace
 
 // Not getifaddrs(), which gives an address's label in place of its device.
+std::vector<AssignedAddress> read_addresses() {
+  std::vector<AssignedAddress> addresses;
+  const auto note = [&](const nlmsghdr& message) {
+    if (const auto assigned = assigned_address_in(message)) addresses.push_back(*assigned);
+  };
+  dump_from_kernel(RTM_GETADDR, sizeof(ifaddrmsg), note, "read this host's addresses");
+  return addresses;
+}
+
 std::vector<Interface> read_interfaces() {
   const auto devices = read_devices();
   std::vector<Interface> interfaces;
-  const auto note = [&](const nlmsghdr& message) {
-    const auto assigned = assigned_address_in(message);
-    if (!assigned || !devices.contains(assigned->device)) return;
-    const Device& device = devices.at(assigned->device);
+  for (const AssignedAddress& assigned : read_addresses()) {
+    if (!devices.contains(assigned.device)) continue;
+    const Device& device = devices.at(assigned.device);
     interfaces.push_back({.device = device.name,
-                          .address = assigned->address,
-                          .subnet = assigned->subnet,
+                          .address = assigned.address,
+                          .subnet = assigned.subnet,
                           .is_loopback = (device.flags & IFF_LOOPBACK) != 0,
                           .has_arp = (device.flags & IFF_NOARP) == 0,
-                          .is_running = (device.flags & IFF_RUNNING) != 0,
-                          .is_tentative = assigned->is_tentative,
-                          .metric = assigned->metric});
-  };
-  dump_from_kernel(RTM_GETADDR, sizeof(ifaddrmsg), note, "read this host's addresses");
+                          .is_running = (device.flags & IFF_RUNNING) != 0});
+  }
   return interfaces;
 }
 

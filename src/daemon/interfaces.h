@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "wire/ip.h"
+#include "daemon/rtnetlink.h"
 
 namespace tallymesh {
 
@@ -16,13 +16,12 @@ struct Interface {
   bool is_loopback = false;
   bool has_arp = false;  // or neighbour discovery
   bool is_running = false;
-  bool is_tentative = false;  // another host may have it
-  uint32_t metric = 0;
 
   bool adjoins(const wire::Address& other) const { return wire::Prefix::covering(other, subnet.length) == subnet; }
 };
 
-// May wait for a lock that a routing daemon holds. Throws std::system_error.
+// These two may wait for a lock that a routing daemon holds. They throw std::system_error.
+std::vector<AssignedAddress> read_addresses();
 std::vector<Interface> read_interfaces();
 
 // Empty if there is none.

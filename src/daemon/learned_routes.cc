@@ -7,7 +7,7 @@
 
 #include "daemon/log.h"
 #include "daemon/turns.h"
-#include "operator/mesh_routes.h"
+#include "operator/files.h"
 
 namespace tallymesh {
 namespace {
@@ -20,11 +20,14 @@ std::vector<wire::Prefix> LearnedRoutes::Egress::prefixes() const {
   return certificate ? wire::parse_prefixes(certificate->message().prefixes()) : wire::parse_prefixes(*saved);
 }
 
-LearnedRoutes::LearnedRoutes(Tun& tun, const DaemonConfig& config)
-    : tun_(tun), file_(config.state_dir / "learned_routes"), first_review_(Instant::max()) {
+LearnedRoutes::LearnedRoutes(OwnRoutes& routes, const DaemonConfig& config)
+    : routes_(routes),
+      self_(wire::Certificate::read(config.router.certificate).value().id),
+      file_(config.state_dir / "learned_routes"),
+      first_review_(Instant::max()) {
   if (config.learn_routes) read_saved();
   if (egresses_.empty()) return;
-  route(egresses_, config.router.certificate, config.neighbors);
+  route(egresses_);
   first_review_ = read_clock() + kTimeToFetchCertificates;
 }
 
@@ -35,17 +38,17 @@ void LearnedRoutes::poll(Instant now, const DaemonConfig& config, Router& router
     on_reload();
   }
   next_look_ = now + 1s;
-  config.learn_routes ? learn(router) : egresses_.clear();
+  learn(router);
   if (std::exchange(is_stale_, false)) {
     is_busy_ = is_unsaved_ = true;
-    asio::post(thread_, [this, egresses = egresses_, self = router.certificate(), neighbors = config.neighbors] {
-      route(egresses, self, neighbors);
+    asio::post(thread_, [this, egresses = egresses_] {
+      route(egresses);
       is_busy_ = false;
     });
   }
   if (is_saving_ || !(std::exchange(is_unsaved_, false) || has_save_failed_)) return;
   is_saving_ = true;
-  asio::post(disk_thread_, [this, egresses = egresses_] {
+  asio::post(disk_thread_, [this, egresses = config.learn_routes ? egresses_ : Egresses()] {
     save(egresses);
     is_saving_ = false;
   });
@@ -72,13 +75,12 @@ void LearnedRoutes::learn(Router& router) {
   is_stale_ |= std::erase_if(egresses_, is_gone) > 0;
 }
 
-void LearnedRoutes::route(const Egresses& egresses, const pb::Signed& self,
-                          const std::map<std::string, Endpoint>& neighbors) {
+void LearnedRoutes::route(const Egresses& egresses) {
   std::vector<wire::Prefix> certified;
-  for (const auto& [id, egress] : egresses) std::ranges::copy(egress.prefixes(), std::back_inserter(certified));
-  const auto own = wire::parse_prefixes(wire::peek<pb::Certificate>(self).value_or(pb::Certificate()).prefixes());
-  const std::string refusal = tun_.set_learned_routes(routes_into_mesh(certified, own, neighbors));
-  if (!refusal.empty()) write_log(LogLevel::warn, {{"event", "route_refused"}, {"detail", refusal}});
+  for (const auto& [id, egress] : egresses) {
+    if (id != self_) std::ranges::copy(egress.prefixes(), std::back_inserter(certified));
+  }
+  routes_.set_certified_to_others(std::move(certified));
 }
 
 // A line for each router: its id, its certificate's serial, and its prefixes.

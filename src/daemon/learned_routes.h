@@ -1,11 +1,14 @@
 // With `learn_routes`, the prefixes of each router that comes into reach are routed into the mesh, so that a new edge
 // needs no change on the other hosts. They stay while it is out of reach, through reloads and restarts too, or its
 // customers' packets would take the host's default route. A reload or a start forgets a router that has left the mesh.
+//
+// Without that setting they are followed too, but not saved: they tell which of the host's addresses another router
+// has.
 #pragma once
 
 #include <asio/thread_pool.hpp>
 
-#include "daemon/tun.h"
+#include "daemon/own_routes.h"
 #include "operator/daemon_config.h"
 #include "router/router.h"
 
@@ -13,8 +16,8 @@ namespace tallymesh {
 
 class LearnedRoutes {
  public:
-  // Gives the device those of the last run.
-  LearnedRoutes(Tun& tun, const DaemonConfig& config);
+  // Hands over those of the last run.
+  LearnedRoutes(OwnRoutes& routes, const DaemonConfig& config);
 
   void poll(Instant now, const DaemonConfig& config, Router& router);
   void on_reload();
@@ -32,10 +35,11 @@ class LearnedRoutes {
 
   void read_saved();
   void save(const Egresses& egresses);
-  void route(const Egresses& egresses, const pb::Signed& self, const std::map<std::string, Endpoint>& neighbors);
+  void route(const Egresses& egresses);
   void learn(Router& router);
 
-  Tun& tun_;
+  OwnRoutes& routes_;
+  RouterId self_;
   std::filesystem::path file_;
   Egresses egresses_;
   Instant next_look_;

@@ -150,6 +150,7 @@ class Daemon::Loop final : private Host {
   std::optional<Tun> tun_;
   Buffer tun_memory_;
   Segmenter segmenter_;
+  std::optional<OwnRoutes> own_routes_;
   std::optional<LearnedRoutes> learned_;
   std::optional<HostGuard> guard_;
   std::optional<Departures> departures_;

@@ -5,7 +5,7 @@
 #include <linux/rtnetlink.h>
 
 #include "base/codec.h"
-#include "daemon/rtnetlink.h"
+#include "daemon/interfaces.h"
 #include "operator/endpoint.h"
 #include "operator/files.h"
 
@@ -28,6 +28,12 @@ Bytes exchange_with_kernel(Buffer& bytes) {
   return Bytes(bytes).first(std::max<ssize_t>(0, ::recv(socket.get(), bytes.data(), bytes.size(), MSG_DONTWAIT)));
 }
 
+// The same for a change. Negative, with errno, if it is refused.
+int command_kernel(Buffer& bytes) {
+  const Bytes answer = exchange_with_kernel(bytes);
+  return answer.empty() ? -1 : visit_messages(answer, [](const nlmsghdr&) {});
+}
+
 int change_address(uint16_t type, uint16_t flags, unsigned device, const wire::Address& address) {
   const bool is_ipv4 = wire::is_ipv4(address);
   const Bytes value = Bytes(address).last(is_ipv4 ? 4 : 16);
@@ -40,9 +46,29 @@ int change_address(uint16_t type, uint16_t flags, unsigned device, const wire::A
   header.ifa_index = device;
   mnl_attr_put(request, IFA_LOCAL, value.size(), value.data());
   mnl_attr_put_u32(request, IFA_FLAGS, IFA_F_NOPREFIXROUTE);
-  mnl_attr_put_u32(request, IFA_RT_PRIORITY, kAddressMetric);
-  const Bytes answer = exchange_with_kernel(bytes);
-  return answer.empty() ? -1 : visit_messages(answer, [](const nlmsghdr&) {});
+  return command_kernel(bytes);
+}
+
+void change_route(uint16_t type, uint16_t flags, unsigned device, const PlainRoute& route) {
+  const bool is_ipv4 = wire::is_ipv4(route.prefix.address);
+  const size_t size = is_ipv4 ? 4 : 16;
+  Buffer bytes(1024);
+  nlmsghdr* request = begin_request(bytes, type, flags | NLM_F_ACK);
+  auto& header = *static_cast<rtmsg*>(mnl_nlmsg_put_extra_header(request, sizeof(rtmsg)));
+  header.rtm_family = is_ipv4 ? AF_INET : AF_INET6;
+  header.rtm_dst_len = route.prefix.length - 8 * (16 - size);
+  header.rtm_table = RT_TABLE_MAIN;
+  header.rtm_protocol = RTPROT_BOOT;
+  header.rtm_scope = type == RTM_DELROUTE ? RT_SCOPE_NOWHERE : RT_SCOPE_LINK;  // the first fits any
+  header.rtm_type = RTN_UNICAST;
+  mnl_attr_put(request, RTA_DST, size, Bytes(route.prefix.address).last(size).data());
+  if (route.source) mnl_attr_put(request, RTA_PREFSRC, size, Bytes(*route.source).last(size).data());
+  mnl_attr_put_u32(request, RTA_OIF, device);
+  mnl_attr_put_u32(request, RTA_PRIORITY, route.metric);
+  if (command_kernel(bytes) >= 0 || errno == EEXIST || errno == ESRCH) return;
+  const std::error_code error(errno, std::generic_category());
+  throw std::system_error(error,
+                          "cannot change the route for " + to_text(route.prefix) + " into " + device_name(device));
 }
 
 Ways ask_for_object(uint32_t object) {
@@ -59,7 +85,8 @@ std::set<unsigned> devices_of(Ways ways) {
   return ways.devices;
 }
 
-std::set<unsigned> ask_for_route(const wire::Address& destination, const wire::Address& source, unsigned flags) {
+template <typename Read>
+auto ask_for_route(const wire::Address& destination, const wire::Address& source, unsigned flags, const Read& read) {
   const bool is_ipv4 = wire::is_ipv4(destination);
   Buffer bytes(8 << 10);
   nlmsghdr* request = begin_request(bytes, RTM_GETROUTE, 0);
@@ -70,8 +97,10 @@ std::set<unsigned> ask_for_route(const wire::Address& destination, const wire::A
     const Bytes value = Bytes(*address).last(is_ipv4 ? 4 : 16);
     mnl_attr_put(request, type, value.size(), value.data());
   }
-  return exchange_with_kernel(bytes).empty() ? std::set<unsigned>() : devices_of(ways_in(*request));
+  return exchange_with_kernel(bytes).empty() ? decltype(read(*request))() : read(*request);
 }
+
+std::set<unsigned> devices_in(const nlmsghdr& answer) { return devices_of(ways_in(answer)); }
 
 }  // namespace
 
@@ -135,13 +164,45 @@ void remove_address(unsigned device, const wire::Address& address, const std::st
   checked(change_address(RTM_DELADDR, 0, device, address), what);
 }
 
+// The kernel itself leaves out other devices' routes, and a daemon's, of which there may be a million.
+std::vector<PlainRoute> read_plain_routes(unsigned device) {
+  const std::string what = "read the routes into the mesh";
+  const Descriptor socket = open_netlink();
+  const int on = 1;
+  checked(::setsockopt(socket.get(), SOL_NETLINK, NETLINK_GET_STRICT_CHK, &on, sizeof on), what);
+  std::vector<PlainRoute> routes;
+  const auto note = [&](const nlmsghdr& message) {
+    if (const auto route = plain_route_in(message, device)) routes.push_back(*route);
+  };
+  for (const uint8_t family : {AF_INET, AF_INET6}) {
+    Buffer bytes(1024);
+    nlmsghdr* request = begin_request(bytes, RTM_GETROUTE, NLM_F_DUMP);
+    auto& header = *static_cast<rtmsg*>(mnl_nlmsg_put_extra_header(request, sizeof(rtmsg)));
+    header.rtm_family = family;
+    header.rtm_protocol = RTPROT_BOOT;
+    mnl_attr_put_u32(request, RTA_OIF, device);
+    read_dump(socket.get(), Bytes(bytes).first(request->nlmsg_len), note, what);
+  }
+  return routes;
+}
+
+void add_route(unsigned device, const PlainRoute& route) {
+  change_route(RTM_NEWROUTE, NLM_F_CREATE | (route.source ? NLM_F_REPLACE : 0), device, route);
+}
+
+void remove_route(unsigned device, const PlainRoute& route) { change_route(RTM_DELROUTE, 0, device, route); }
+
+std::optional<PlainRoute> route_towards(const wire::Address& destination) {
+  return ask_for_route(destination, {}, RTM_F_FIB_MATCH, prefix_and_metric_in);
+}
+
 unsigned device_towards(const wire::Address& destination, const wire::Address& source) {
-  const std::set<unsigned> devices = ask_for_route(destination, source, 0);
+  const std::set<unsigned> devices = ask_for_route(destination, source, 0, devices_in);
   return devices.empty() ? 0 : *devices.begin();
 }
 
 std::set<unsigned> all_devices_towards(const wire::Address& destination, const wire::Address& source) {
-  return ask_for_route(destination, source, RTM_F_FIB_MATCH);
+  return ask_for_route(destination, source, RTM_F_FIB_MATCH, devices_in);
 }
 
 }  // namespace tallymesh

@@ -8,7 +8,7 @@
 #include <set>
 #include <string>
 
-#include "wire/ip.h"
+#include "daemon/rtnetlink.h"
 
 namespace tallymesh {
 
@@ -29,13 +29,18 @@ bool read_dump(int socket, Bytes request, const VisitMessage& visit, const std::
 // Visits all that a request of that type lists, for every family. Throws std::system_error, about `what`.
 void dump_from_kernel(uint16_t type, size_t header_bytes, const VisitMessage& visit, const std::string& what);
 
-// Marks the addresses that tallyd has added.
-inline constexpr uint32_t kAddressMetric = 2048;
-
 // A single address, with no route. One that is there already stays. Both throw std::system_error, about `what`.
 void add_address(unsigned device, const wire::Address& address, const std::string& what);
 void remove_address(unsigned device, const wire::Address& address, const std::string& what);
 
+// These three throw std::system_error. To add what is there, or remove what is not, succeeds. A route with a source
+// replaces one of its prefix and metric.
+std::vector<PlainRoute> read_plain_routes(unsigned device);
+void add_route(unsigned device, const PlainRoute& route);
+void remove_route(unsigned device, const PlainRoute& route);
+
+// The prefix and metric of the route by which this host would now send there. Empty if it would not.
+std::optional<PlainRoute> route_towards(const wire::Address& destination);
 // The index of the device by which this host would now send there, or 0. A source of zeros is left to the kernel.
 // It takes no lock.
 unsigned device_towards(const wire::Address& destination, const wire::Address& source);

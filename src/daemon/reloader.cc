@@ -14,7 +14,7 @@ void Reloader::begin() {
   const auto next = std::make_shared<DaemonConfig>();
   const auto read = [=, this] { *next = read_daemon_config(file_); };
   const auto set_routes = [=, this] {
-    if (tun_) tun_->set_routes(next->tun.empty() ? std::vector<wire::Prefix>() : next->routes);
+    if (routes_) routes_->reconfigure(*next);
   };
   const auto apply = [=, this] {
     apply_(*next);

@@ -6,7 +6,7 @@
 #include <asio/thread_pool.hpp>
 #include <deque>
 
-#include "daemon/tun.h"
+#include "daemon/own_routes.h"
 #include "operator/daemon_config.h"
 
 namespace tallymesh {
@@ -18,8 +18,9 @@ class Reloader {
   using Apply = std::function<void(const DaemonConfig&)>;  // only what has passed the check
   using Done = std::function<void(const std::string& refusal)>;
 
-  Reloader(asio::io_context& loop, std::filesystem::path file, Check check, Apply apply, std::optional<Tun>& tun)
-      : loop_(loop), file_(std::move(file)), check_(std::move(check)), apply_(std::move(apply)), tun_(tun) {}
+  Reloader(asio::io_context& loop, std::filesystem::path file, Check check, Apply apply,
+           std::optional<OwnRoutes>& routes)
+      : loop_(loop), file_(std::move(file)), check_(std::move(check)), apply_(std::move(apply)), routes_(routes) {}
 
   // All or nothing, and one at a time.
   void reload(const Done& done);
@@ -36,7 +37,7 @@ class Reloader {
   Check check_;
   Apply apply_;
   std::deque<Done> waiting_;  // the first is under way
-  std::optional<Tun>& tun_;
+  std::optional<OwnRoutes>& routes_;
   asio::thread_pool thread_{1};
 };
 

@@ -1,6 +1,6 @@
 // Keeps a KernelRoutes equal to the kernel's tables. Netlink can block for seconds while a routing daemon loads a full
 // table, so a thread of its own reads it, and hands the changes to the loop a small batch at a time. That thread
-// also sees when the Tun's own routes need mending, and when the NextHopLog is needed.
+// also tells OwnRoutes of news, and when the NextHopLog is needed.
 #pragma once
 
 #include <asio/io_context.hpp>
@@ -9,8 +9,7 @@
 
 #include "daemon/kernel_routes.h"
 #include "daemon/next_hop_log.h"
-#include "daemon/rtnetlink.h"
-#include "daemon/tun.h"
+#include "daemon/own_routes.h"
 
 struct mnl_socket;
 
@@ -19,7 +18,7 @@ namespace tallymesh {
 class RouteFollower {
  public:
   // `routes` is touched only on the thread that runs `loop`, which must have stopped before this is destroyed.
-  RouteFollower(asio::io_context& loop, KernelRoutes& routes, Tun& tun, NextHopLog& log);
+  RouteFollower(asio::io_context& loop, KernelRoutes& routes, unsigned device, OwnRoutes& own, NextHopLog& log);
 
   // Whether the kernel may have made a change that `routes` still lacks. For the loop; it takes a system call.
   bool is_behind() const;
@@ -30,7 +29,6 @@ class RouteFollower {
 
   void follow();
   void resync();
-  void restore_own_routes();
   Sweep::Gaps dump(uint16_t request, uint8_t family);
   // Until none is waiting.
   void read_notifications(const Visit& visit);
@@ -40,7 +38,7 @@ class RouteFollower {
 
   asio::io_context& loop_;
   KernelRoutes& routes_;
-  Tun& tun_;
+  OwnRoutes& own_;
   NextHopLog& log_;
   unsigned device_;
   Socket notifications_;
@@ -52,9 +50,7 @@ class RouteFollower {
   HiddenDeletions hidden_deletions_;
   size_t resyncs_ = 0;
   bool is_in_doubt_ = true;
-  bool may_lack_own_routes_ = true;
   Instant next_expiry_ = Instant::max();  // of a route that may lead into the mesh
-  std::string last_refusal_;
   std::stop_token stop_;
   std::jthread thread_;
 };

@@ -103,6 +103,19 @@ int8_t preference_in(Bytes value) {
   return kByBits[value.empty() ? 0 : value[0] & 3];
 }
 
+bool is_about_route(const nlmsghdr& message) {
+  return message.nlmsg_type == RTM_NEWROUTE || message.nlmsg_type == RTM_DELROUTE;
+}
+
+std::optional<wire::Prefix> destination_of(const rtmsg& route, const Attributes& attributes) {
+  const bool is_ipv4 = route.rtm_family == AF_INET;
+  if (std::max(route.rtm_dst_len, route.rtm_src_len) > (is_ipv4 ? 32 : 128)) return std::nullopt;
+  const std::array<uint8_t, sizeof(in_addr)> any{};
+  const wire::Address address = address_in(is_ipv4 && attributes[RTA_DST].empty() ? any : attributes[RTA_DST]);
+  if (wire::is_ipv4(address) != is_ipv4) return std::nullopt;
+  return wire::Prefix{address, static_cast<uint8_t>(route.rtm_dst_len + (is_ipv4 ? kIpv4Bits : 0))};
+}
+
 std::optional<KernelChange> read_route(const nlmsghdr& message, unsigned device) {
   const auto route = header_of<rtmsg>(message);
   const bool is_plain = !(route.rtm_flags & RTM_F_CLONED);
@@ -111,17 +124,15 @@ std::optional<KernelChange> read_route(const nlmsghdr& message, unsigned device)
   const bool is_wanted = is_local || route.rtm_table != RT_TABLE_LOCAL || route.rtm_type == RTN_UNICAST;
   if (!is_plain || !is_wanted || !(is_ipv4 || route.rtm_family == AF_INET6)) return std::nullopt;
 
-  if (std::max(route.rtm_dst_len, route.rtm_src_len) > (is_ipv4 ? 32 : 128)) return std::nullopt;
-
   const Attributes attributes(message, sizeof route);
-  const std::array<uint8_t, sizeof(in_addr)> any{};
-  const wire::Address destination = address_in(is_ipv4 && attributes[RTA_DST].empty() ? any : attributes[RTA_DST]);
-  if (wire::is_ipv4(destination) != is_ipv4) return std::nullopt;
+  const auto prefix = destination_of(route, attributes);
+  if (!prefix) return std::nullopt;
+  const wire::Address& destination = prefix->address;
   if (route.rtm_table == RT_TABLE_LOCAL && destination[0] == 0xff) return std::nullopt;  // each device's ff00::/8
 
   RouteChange change{.kind = kind_of(message, is_ipv4),
                      .table = attributes.number(RTA_TABLE),
-                     .prefix = {destination, static_cast<uint8_t>(route.rtm_dst_len + (is_ipv4 ? kIpv4Bits : 0))},
+                     .prefix = *prefix,
                      .source = {address_in(attributes[RTA_SRC]), route.rtm_src_len},
                      .tos = route.rtm_tos,
                      .metric = attributes.number(RTA_PRIORITY),
@@ -207,9 +218,13 @@ std::optional<AssignedAddress> assigned_address_in(const nlmsghdr& message) {
   const Attributes attributes(message, sizeof entry);
   const wire::Address on_link = address_in(attributes[IFA_ADDRESS]);
   const uint8_t length = std::min(128, entry.ifa_prefixlen + (entry.ifa_family == AF_INET ? kIpv4Bits : 0));
-  return AssignedAddress{entry.ifa_index, attributes[IFA_LOCAL].empty() ? on_link : address_in(attributes[IFA_LOCAL]),
-                         wire::Prefix::covering(on_link, length), (entry.ifa_flags & IFA_F_TENTATIVE) != 0,
-                         attributes.number(IFA_RT_PRIORITY)};
+  return AssignedAddress{.device = entry.ifa_index,
+                         .address = attributes[IFA_LOCAL].empty() ? on_link : address_in(attributes[IFA_LOCAL]),
+                         .subnet = wire::Prefix::covering(on_link, length),
+                         .is_tentative = (entry.ifa_flags & IFA_F_TENTATIVE) != 0,
+                         .is_deprecated = (entry.ifa_flags & IFA_F_DEPRECATED) != 0,
+                         .is_global = entry.ifa_scope < RT_SCOPE_LINK,
+                         .metric = attributes.number(IFA_RT_PRIORITY)};
 }
 
 std::optional<Resolution> resolution_in(const nlmsghdr& message) {
@@ -239,20 +254,28 @@ Ways ways_in(const nlmsghdr& message) {
   return ways;
 }
 
-bool is_about_device(const nlmsghdr& message, unsigned device) {
-  if (message.nlmsg_type == RTM_DELADDR) return header_of<ifaddrmsg>(message).ifa_index == device;
+bool is_about_device_or_addresses(const nlmsghdr& message, unsigned device) {
+  if (is_about_route(message)) return header_of<rtmsg>(message).rtm_type == RTN_LOCAL;
+  if (message.nlmsg_type == RTM_DELADDR) return true;
   return message.nlmsg_type == RTM_NEWLINK && std::cmp_equal(header_of<ifinfomsg>(message).ifi_index, device);
 }
 
-std::optional<wire::Prefix> plain_route_in(const nlmsghdr& message, unsigned device, uint32_t metric) {
-  const bool is_route = message.nlmsg_type == RTM_NEWROUTE || message.nlmsg_type == RTM_DELROUTE;
-  if (!is_route || header_of<rtmsg>(message).rtm_protocol != RTPROT_BOOT) return std::nullopt;
+std::optional<PlainRoute> prefix_and_metric_in(const nlmsghdr& message) {
+  if (!is_about_route(message)) return std::nullopt;
+  const Attributes attributes(message, sizeof(rtmsg));
+  const auto prefix = destination_of(header_of<rtmsg>(message), attributes);
+  return prefix ? std::optional(PlainRoute{*prefix, attributes.number(RTA_PRIORITY)}) : std::nullopt;
+}
+
+std::optional<PlainRoute> plain_route_in(const nlmsghdr& message, unsigned device) {
+  if (!is_about_route(message) || header_of<rtmsg>(message).rtm_protocol != RTPROT_BOOT) return std::nullopt;
   const auto change = read_route(message, device);
   const auto* route = change ? std::get_if<RouteChange>(&*change) : nullptr;
-  const bool is_plain = route && route->table == RT_TABLE_MAIN && route->metric == metric &&
-                        route->source.length == 0 && route->tos == 0 && route->hops.size() == 1 &&
-                        route->hops[0].gateway == Gateway{};
-  return is_plain ? std::optional(route->prefix) : std::nullopt;
+  const bool is_plain = route && route->table == RT_TABLE_MAIN && route->source.length == 0 && route->tos == 0 &&
+                        route->hops.size() == 1 && route->hops[0].gateway == Gateway{};
+  if (!is_plain) return std::nullopt;
+  const Bytes source = Attributes(message, sizeof(rtmsg))[RTA_PREFSRC];
+  return PlainRoute{route->prefix, route->metric, source.empty() ? std::nullopt : std::optional(address_in(source))};
 }
 
 }  // namespace tallymesh

@@ -40,11 +40,18 @@ struct Ways {
 // Of the answer to a question for one of them. Empty if the answer is an error.
 Ways ways_in(const nlmsghdr& message);
 
-// Whether that device has changed, or has lost an address.
-bool is_about_device(const nlmsghdr& message, unsigned device);
+// Whether that device has changed, or the host has gained or lost an address.
+bool is_about_device_or_addresses(const nlmsghdr& message, unsigned device);
 
-// The prefix, if this is about a route such as Tun makes: straight into the device, with that metric, and no daemon's.
-std::optional<wire::Prefix> plain_route_in(const nlmsghdr& message, unsigned device, uint32_t metric);
+struct PlainRoute {
+  wire::Prefix prefix;
+  uint32_t metric = 0;
+  std::optional<wire::Address> source;  // for what the host itself sends
+};
+// If this is about a route such as OwnRoutes makes: in the main table, straight into the device, and no daemon's.
+std::optional<PlainRoute> plain_route_in(const nlmsghdr& message, unsigned device);
+// Of any route.
+std::optional<PlainRoute> prefix_and_metric_in(const nlmsghdr& message);
 
 struct Device {
   unsigned index = 0;
@@ -59,6 +66,8 @@ struct AssignedAddress {
   wire::Address address;
   wire::Prefix subnet;  // or the far end, on a point-to-point device
   bool is_tentative;
+  bool is_deprecated;
+  bool is_global;  // by its scope
   uint32_t metric;
 };
 // Empty unless it is IPv4 or IPv6.

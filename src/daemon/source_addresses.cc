@@ -1,54 +1,44 @@
 #include "daemon/source_addresses.h"
 
-#include <net/if.h>
-
 #include <algorithm>
-#include <system_error>
-
-#include "daemon/netlink.h"
-#include "operator/endpoint.h"
 
 namespace tallymesh {
 namespace {
 
-// Empty if there is none, or the kernel needs no help: in IPv4 it takes the host's first address, and in IPv6 any.
-std::optional<wire::Address> address_to_lend(const std::string& tun, const std::vector<wire::Prefix>& certified,
-                                             std::vector<Interface> interfaces, bool is_ipv4) {
-  std::erase_if(interfaces, [&](const Interface& one) {
-    return wire::is_ipv4(one.address) != is_ipv4 || is_loopback(one.address) || is_link_local(one.address) ||
-           is_lent_to(tun, one) || one.is_tentative;
-  });
-  const auto is_certified = [&](const Interface& one) {
-    const auto holds = [&](const wire::Prefix& prefix) {
-      return wire::Prefix::covering(one.address, prefix.length) == prefix;
-    };
-    return std::ranges::any_of(certified, holds);
-  };
-  const auto first = std::ranges::find_if(interfaces, is_certified);
-  const bool is_chosen_anyway = is_ipv4 ? first == interfaces.begin() : std::ranges::all_of(interfaces, is_certified);
-  const bool has_operators_choice = std::ranges::count(interfaces, tun, &Interface::device) > 0;
-  if (first == interfaces.end() || is_chosen_anyway || has_operators_choice) return std::nullopt;
-  return first->address;
+enum class Fitness { kOnlyOurs, kSharedSubnet, kSharedAddress, kUnfit };  // the best first
+
+wire::PrefixTable<int> lengths_of(std::span<const wire::Prefix> prefixes) {
+  wire::PrefixTable<int> lengths;
+  for (const wire::Prefix& prefix : prefixes) lengths.insert(prefix, prefix.length);
+  return lengths;
 }
 
 }  // namespace
 
-bool is_lent_to(const std::string& tun, const Interface& interface) {
-  return interface.device == tun && interface.metric == kAddressMetric && !is_loopback(interface.address);
-}
-
-void lend_source_addresses(const std::string& tun, const std::vector<wire::Prefix>& certified,
-                           const std::vector<Interface>& interfaces) try {
-  for (const bool is_ipv4 : {true, false}) {
-    auto missing = address_to_lend(tun, certified, interfaces, is_ipv4);
-    for (const Interface& one : interfaces) {
-      if (!is_lent_to(tun, one) || wire::is_ipv4(one.address) != is_ipv4) continue;
-      one.address == missing ? missing.reset() : remove_address(::if_nametoindex(tun.c_str()), one.address, "");
-    }
-    if (missing) add_address(::if_nametoindex(tun.c_str()), *missing, "");
-  }
-} catch (const std::system_error&) {
-  return;  // as with IPv6 switched off for the device, of which its routes tell
+MeshSources sources_into_mesh(std::span<const AssignedAddress> addresses, unsigned tun,
+                              std::span<const wire::Prefix> own, std::span<const wire::Prefix> others) {
+  const auto ours = lengths_of(own);
+  const auto theirs = lengths_of(others);
+  const auto fitness = [&](const AssignedAddress& one) {
+    const int length = ours.find(one.address).value_or(-1);
+    const int rival = theirs.find(one.address).value_or(-1);
+    if (one.is_deprecated || length < 0 || rival > length) return Fitness::kUnfit;
+    if (rival < length) return Fitness::kOnlyOurs;
+    return length < 128 ? Fitness::kSharedSubnet : Fitness::kSharedAddress;
+  };
+  // Left to itself, the kernel takes the first in IPv4, and in IPv6 any that is not deprecated.
+  const auto choose = [&](bool is_ipv4) -> std::optional<wire::Address> {
+    std::vector<AssignedAddress> choice;
+    std::ranges::copy_if(addresses, std::back_inserter(choice), [&](const AssignedAddress& one) {
+      return wire::is_ipv4(one.address) == is_ipv4 && one.is_global && !one.is_tentative &&
+             (is_ipv4 || !one.is_deprecated);
+    });
+    if (choice.empty() || std::ranges::count(choice, tun, &AssignedAddress::device) > 0) return std::nullopt;
+    const AssignedAddress best = std::ranges::min(choice, {}, fitness);
+    const AssignedAddress feared = is_ipv4 ? choice.front() : std::ranges::max(choice, {}, fitness);
+    return fitness(best) < fitness(feared) ? std::optional(best.address) : std::nullopt;
+  };
+  return {choose(/*is_ipv4=*/true), choose(/*is_ipv4=*/false)};
 }
 
 }  // namespace tallymesh

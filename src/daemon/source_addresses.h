@@ -1,18 +1,22 @@
-// Answers find their way back only to a certified address. For what the host itself sends, the kernel prefers an
-// address of the device by which it leaves, and else may take a wire's. So the TUN device borrows a certified one of
-// each family from another device, as an unnumbered interface does.
+// Answers find their way back only to an address that is certified to this router, and surely only if no other router
+// has it too. For what the host itself sends, the kernel may take a wire's, or an anycast one. So the routes into the
+// mesh name a source.
 //
-// A source on each route would not cover a routing daemon's routes, and the kernel deletes them with the address.
+// The TUN device must not borrow the address instead: FRR takes each address to be on one device.
 #pragma once
 
-#include "daemon/interfaces.h"
+#include "daemon/rtnetlink.h"
 
 namespace tallymesh {
 
-// Also takes back what the other device no longer has.
-void lend_source_addresses(const std::string& tun, const std::vector<wire::Prefix>& certified,
-                           const std::vector<Interface>& interfaces);
+// Empty if the host has no fit address, the kernel needs no help, or the operator has put one on the TUN device.
+struct MeshSources {
+  std::optional<wire::Address> ipv4;
+  std::optional<wire::Address> ipv6;
+};
 
-bool is_lent_to(const std::string& tun, const Interface& interface);
+// `addresses` are in the kernel's order. `own` are certified to this router, and `others` to any other.
+MeshSources sources_into_mesh(std::span<const AssignedAddress> addresses, unsigned tun,
+                              std::span<const wire::Prefix> own, std::span<const wire::Prefix> others);
 
 }  // namespace tallymesh

@@ -25,6 +25,10 @@ struct DaemonConfig {
   // Also routes the prefixes of every router in reach, so that a new edge changes 3 hosts and not every other edge. Off
   // where `routes` are the operator's own choice; else `tally keygen` turns it on. See journal/operator-keys.md.
   bool learn_routes = false;
+  // Routes an aggregate in parts where it would take this router's own customers or neighbours from the host's routes.
+  // Off where `routes` are the operator's own choice; else `tally keygen` sees to it. See journal/own-routes.md.
+  bool split_routes = false;
+  bool splits_routes() const { return split_routes || learn_routes; }
   // Where nothing that leaves the mesh may go. Left out: the devices whose subnet holds a neighbour.
   std::optional<std::vector<std::string>> underlay_devices;
 

@@ -182,7 +182,8 @@ class MeshReader {
     listen_for_all_neighbors(config, multihomed_.contains(router.terms.name));
     if (!is_unspecified(config.listen.address)) config.sources.clear();
     if (config.tun.empty() || router.names_routes) return;
-    config.routes = routes_into_mesh(certified_, wire::parse_prefixes(router.terms.prefixes), config.neighbors);
+    config.routes = routes_into_mesh(certified_, wire::parse_prefixes(router.terms.prefixes));
+    config.split_routes = !config.learn_routes;
   }
 
   static void listen_for_all_neighbors(DaemonConfig& config, bool multihomed) {

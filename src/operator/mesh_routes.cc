@@ -1,38 +1,58 @@
 #include "operator/mesh_routes.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include <algorithm>
+#include <map>
 
 namespace tallymesh {
 namespace {
 
-// A router's own prefixes are reached by its host's routes, which a route into the mesh might outbid. But so might the
-// parts of a default route, of one that holds a neighbour's address, or those round a single address, which is as a
-// rule the host's own: these stay whole.
-void route_around(std::span<const wire::Prefix> own, const std::map<std::string, Endpoint>& neighbors,
-                  const wire::Prefix& prefix, std::vector<wire::Prefix>& routes) {
-  if (std::ranges::count(own, prefix) > 0) return;
-  const auto holds = [&](const wire::Address& address) {
-    return wire::is_ipv4(address) == wire::is_ipv4(prefix.address) &&
-           wire::Prefix::covering(address, prefix.length) == prefix;
-  };
-  const auto is_inside = [&](const wire::Prefix& one) {
-    return one.length > prefix.length && one.length < 128 && holds(one.address);
-  };
-  const auto is_reached_there = [&](const auto& neighbor) { return holds(neighbor.second.address); };
-  if (is_default_route(prefix) || std::ranges::none_of(own, is_inside) ||
-      std::ranges::any_of(neighbors, is_reached_there))
-    return routes.push_back(prefix);
-  for (const wire::Prefix& half : halves_of(prefix)) route_around(own, neighbors, half, routes);
-}
+class Splitter {
+ public:
+  Splitter(std::span<const wire::Prefix> kept_out, const HostsRoute& hosts_route) : hosts_route_(hosts_route) {
+    for (const wire::Prefix& prefix : kept_out) kept_out_[{prefix.address, prefix.length}];
+  }
+
+  void add(const wire::Prefix& route, std::vector<wire::Prefix>& parts) {
+    if (is_default_route(route) || !outbids_the_host(route)) return parts.push_back(route);
+    for (const wire::Prefix& half : halves_of(route)) {
+      if (!kept_out_.contains({half.address, half.length})) add(half, parts);
+    }
+  }
+
+ private:
+  bool outbids_the_host(const wire::Prefix& route) {
+    for (auto one = kept_out_.upper_bound({route.address, route.length}); one != kept_out_.end(); ++one) {
+      const wire::Prefix inside{one->first.first, one->first.second};
+      if (wire::Prefix::covering(inside.address, route.length) != route) break;
+      if (wire::is_ipv4(inside.address) != wire::is_ipv4(route.address)) continue;
+      if (!one->second) one->second = hosts_route_(inside);
+      if (route.length > one->second) return true;
+    }
+    return false;
+  }
+
+  const HostsRoute& hosts_route_;
+  std::map<std::pair<wire::Address, uint8_t>, std::optional<uint8_t>> kept_out_;  // with its answer, once asked
+};
 
 }  // namespace
 
-std::vector<wire::Prefix> routes_into_mesh(std::span<const wire::Prefix> certified, std::span<const wire::Prefix> own,
-                                           const std::map<std::string, Endpoint>& neighbors) {
+std::vector<wire::Prefix> routes_into_mesh(std::span<const wire::Prefix> certified, std::span<const wire::Prefix> own) {
+  const absl::flat_hash_set<wire::Prefix> shared(own.begin(), own.end());
   std::vector<wire::Prefix> routes;
   routes.reserve(certified.size());
-  for (const wire::Prefix& prefix : certified) route_around(own, neighbors, prefix, routes);
+  std::ranges::copy_if(certified, std::back_inserter(routes), [&](const auto& one) { return !shared.contains(one); });
   return routes;
+}
+
+std::vector<wire::Prefix> route_around(std::span<const wire::Prefix> routes, std::span<const wire::Prefix> kept_out,
+                                       const HostsRoute& hosts_route) {
+  Splitter splitter(kept_out, hosts_route);
+  std::vector<wire::Prefix> parts;
+  for (const wire::Prefix& route : routes) splitter.add(route, parts);
+  return parts;
 }
 
 }  // namespace tallymesh

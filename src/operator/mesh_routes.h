@@ -2,11 +2,21 @@
 // the mesh file, and tallyd from the certificates of routers that have come since.
 #pragma once
 
-#include "operator/daemon_config.h"
+#include <functional>
+
+#include "operator/endpoint.h"
 
 namespace tallymesh {
 
-std::vector<wire::Prefix> routes_into_mesh(std::span<const wire::Prefix> certified, std::span<const wire::Prefix> own,
-                                           const std::map<std::string, Endpoint>& neighbors);
+// All but the router's own, which another may share.
+std::vector<wire::Prefix> routes_into_mesh(std::span<const wire::Prefix> certified, std::span<const wire::Prefix> own);
+
+// The length of the host's longest route that holds all of a prefix, or 0.
+using HostsRoute = std::function<uint8_t(const wire::Prefix&)>;
+
+// What is `kept_out` is reached by the host's routes. An aggregate that would outbid one of those is replaced by parts
+// that leave that prefix out. Any other stays whole, since its parts would outbid the host's route in their turn.
+std::vector<wire::Prefix> route_around(std::span<const wire::Prefix> routes, std::span<const wire::Prefix> kept_out,
+                                       const HostsRoute& hosts_route);
 
 }  // namespace tallymesh

@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 
-#include "operator/mesh_routes.h"
 #include "wire/packet.h"
 
 namespace tallymesh {
@@ -21,19 +20,10 @@ class RouteSet {
     }
   }
 
-  // The longest route that holds all of it.
-  std::optional<wire::Prefix> around(const wire::Prefix& prefix) const {
-    std::optional<wire::Prefix> found;
-    table_.any_match(prefix.address, [&](const wire::Prefix& route) {
-      if (route.length <= prefix.length) found = route;
-      return found.has_value();
-    });
-    return found;
-  }
-
   // By one route, or by several together.
   bool covers(const wire::Prefix& prefix) const {
-    if (around(prefix)) return true;
+    const auto holds_it = [&](const wire::Prefix& route) { return route.length <= prefix.length; };
+    if (table_.any_match(prefix.address, holds_it)) return true;
     if (!starts_.contains(prefix.address) || prefix.length == 8 * prefix.address.size()) return false;
     const auto [low, high] = halves_of(prefix);
     return covers(low) && covers(high);
@@ -43,50 +33,6 @@ class RouteSet {
   wire::PrefixTable<wire::Prefix> table_;
   std::set<wire::Address> starts_;
 };
-
-// A router with no routes at all leaves them to its host.
-std::vector<std::string> find_uncovered(const std::vector<MeshRouter>& routers) {
-  std::vector<std::pair<std::string_view, RouteSet>> reaches;
-  for (const MeshRouter& router : routers) {
-    if (!router.names_routes || router.config.tun.empty() || router.config.routes.empty()) continue;
-    RouteSet& reach = reaches.emplace_back(router.terms.name, RouteSet()).second;
-    reach.add(router.config.routes);
-    reach.add(certified_to(router));
-  }
-  std::vector<std::string> uncovered;
-  for (const MeshRouter& owner : routers) {
-    for (const wire::Prefix& prefix : certified_to(owner)) {
-      const auto lacks_it = [&](const auto& reach) { return !reach.second.covers(prefix); };
-      const auto first = std::ranges::find_if(reaches, lacks_it);
-      if (first == reaches.end()) continue;
-      const auto more = std::count_if(first + 1, reaches.end(), lacks_it);
-      uncovered.push_back(fmt::format("{} of {} at {}{}", to_text(prefix), owner.terms.name, first->first,
-                                      more > 0 ? fmt::format(" and {} more", more) : ""));
-    }
-  }
-  return uncovered;
-}
-
-// The host's own default route beats one into the mesh.
-std::vector<std::string> find_swallowed(const std::vector<MeshRouter>& routers) {
-  std::vector<std::string> swallowed;
-  for (const MeshRouter& router : routers) {
-    if (router.names_routes) continue;
-    const Prefixes certified = certified_to(router);
-    if (certified.empty()) continue;
-    const uint8_t longest = std::ranges::max(certified, {}, &wire::Prefix::length).length;
-    Prefixes wider = router.config.routes;
-    std::erase_if(wider, [&](const wire::Prefix& route) { return route.length >= longest; });
-    RouteSet routes;
-    routes.add(wider);
-    for (const wire::Prefix& own : certified) {
-      const auto route = routes.around(own);
-      if (!route || is_default_route(*route)) continue;
-      swallowed.push_back(fmt::format("{} in {} at {}", to_text(own), to_text(*route), router.terms.name));
-    }
-  }
-  return swallowed;
-}
 
 // By each router's place in the mesh file, those of its neighbours.
 using Adjacency = std::vector<std::vector<uint32_t>>;
@@ -117,6 +63,29 @@ std::vector<std::pair<uint32_t, size_t>> hops_from(uint32_t start, const Adjacen
 
 }  // namespace
 
+// A router with no routes at all leaves them to its host.
+std::vector<std::string> uncovered_prefixes(const std::vector<MeshRouter>& routers) {
+  std::vector<std::pair<std::string_view, RouteSet>> reaches;
+  for (const MeshRouter& router : routers) {
+    if (!router.names_routes || router.config.tun.empty() || router.config.routes.empty()) continue;
+    RouteSet& reach = reaches.emplace_back(router.terms.name, RouteSet()).second;
+    reach.add(router.config.routes);
+    reach.add(certified_to(router));
+  }
+  std::vector<std::string> uncovered;
+  for (const MeshRouter& owner : routers) {
+    for (const wire::Prefix& prefix : certified_to(owner)) {
+      const auto lacks_it = [&](const auto& reach) { return !reach.second.covers(prefix); };
+      const auto first = std::ranges::find_if(reaches, lacks_it);
+      if (first == reaches.end()) continue;
+      const auto more = std::count_if(first + 1, reaches.end(), lacks_it);
+      uncovered.push_back(fmt::format("{} of {} at {}{}", to_text(prefix), owner.terms.name, first->first,
+                                      more > 0 ? fmt::format(" and {} more", more) : ""));
+    }
+  }
+  return uncovered;
+}
+
 // One search also clears the routers that are near enough to its start, as they could go by way of that.
 void require_routes_that_fit(const std::filesystem::path& mesh_file, const std::vector<MeshRouter>& routers) {
   const Adjacency neighbors = adjacency_of(routers);
@@ -135,10 +104,6 @@ void require_routes_that_fit(const std::filesystem::path& mesh_file, const std::
               routers[from].terms.name, routers[to].terms.name, hops + 1, wire::kMaxRoute));
     }
   }
-}
-
-RouteWarnings check_mesh_routes(const std::vector<MeshRouter>& routers) {
-  return {find_uncovered(routers), find_swallowed(routers)};
 }
 
 }  // namespace tallymesh

@@ -5,14 +5,8 @@
 
 namespace tallymesh {
 
-struct RouteWarnings {
-  // Those that a router's `routes` leave out, as "192.0.2.0/24 of c at a and 3 more".
-  std::vector<std::string> uncovered;
-  // A router's own that lie in another's aggregate, which it routes into the mesh, as "10.2.5.1/32 in 10.0.0.0/8 at b".
-  std::vector<std::string> swallowed;
-};
-
-RouteWarnings check_mesh_routes(const std::vector<MeshRouter>& routers);
+// Those that a router's `routes` leave out, as "192.0.2.0/24 of c at a and 3 more".
+std::vector<std::string> uncovered_prefixes(const std::vector<MeshRouter>& routers);
 
 // This one is no warning, and throws BadInput. It passes over routers that no way joins.
 void require_routes_that_fit(const std::filesystem::path& mesh_file, const std::vector<MeshRouter>& routers);

@@ -16,6 +16,7 @@ ROOT = Path(__file__).parents[2]
 BIN = Path(os.environ.get("TALLYMESH_BIN", ROOT / "build" / "bin")).resolve()
 THREADS = int(os.environ.get("TALLYMESH_THREADS", 0))  # if set, every router uses so many, whatever its load
 MARK = "/run/lock/tallyd.mark"
+OWN_METRIC = 4_270_000_000  # of tallyd's routes
 
 sys.path.insert(0, str(ROOT / "testbed" / "machine"))
 from machine import Machine

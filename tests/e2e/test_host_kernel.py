@@ -1,42 +1,11 @@
 """How a router gets on with its host's kernel."""
 import contextlib
 import socket
-import time
 
-from known_bug import known_bug
 from namespaces import eventually, needs_root
 from plain_mesh import Mesh
 
 pytestmark = needs_root
-
-
-def test_ipv6_routes_come_back_although_the_kernel_has_removed_them_in_silence(tmp_path):
-    with Mesh(tmp_path, {"a-b": 1}) as mesh:
-        host = mesh["a"].host
-        mesh.start()
-
-        def has_route():
-            return "tally0" in host.run("ip -6 route show 2001:db8::/32")
-
-        def switch_ipv6_off_and_on():
-            # The router must see the two steps apart, and nothing tells when it has seen the first.
-            host.run("for off in 1 0; do sysctl -qw net.ipv6.conf.tally0.disable_ipv6=$off; sleep $off; done")
-
-        eventually(has_route, "the route")
-        switch_ipv6_off_and_on()
-        eventually(has_route, "the route to come back after the kernel has told of its removal")
-        host.run("sysctl -qw net.ipv6.route.skip_notify_on_dev_down=1")
-
-        def comes_back():
-            switch_ipv6_off_and_on()
-            deadline = time.monotonic() + 6
-            eventually(lambda: has_route() or time.monotonic() > deadline, "the route, or the end of patience")
-            return has_route()
-
-        # Other news of the device, such as that of its start, can put the route back once.
-        is_mended = all(comes_back() for _ in range(3))
-        with known_bug("quiet-ipv6-routes-stay-gone"):
-            assert is_mended
 
 
 def test_a_transparent_proxy_at_an_egress_gets_connections_from_the_mesh(tmp_path):

@@ -33,8 +33,7 @@ def test_anothers_aggregate_leaves_a_router_a_customer_with_a_single_address(tmp
         give(mesh, "c", "10.0.0.0/8")
         eventually(lambda: "tally0" in b.host.run("ip route get 10.200.0.1"), "the aggregate's route")
         is_served = answers(a.host, a.address, "10.2.5.1")
-    with known_bug("aggregate-black-hole"):
-        assert is_served
+    assert is_served
 
 
 def test_so_does_one_that_holds_a_neighbours_address_leave_it_any_customer(tmp_path):
@@ -48,8 +47,7 @@ def test_so_does_one_that_holds_a_neighbours_address_leave_it_any_customer(tmp_p
         b.start()
         eventually(lambda: "tally0" in b.host.run("ip route get 198.19.0.1"), "the aggregate's route")
         way = b.host.run("ip route get 198.19.5.1")
-    with known_bug("aggregate-black-hole"):
-        assert "tally0" not in way
+    assert "tally0" not in way
 
 
 @pytest.mark.parametrize("in_parts", [False, True], ids=["whole", "in-parts"])

@@ -18,9 +18,10 @@ void read_in_every_way(const nlmsghdr& message) {
   life_left(message);
   place_in_ipv6_dump(message);
   ways_in(message);
-  is_about_device(message, kDevice);
+  is_about_device_or_addresses(message, kDevice);
   is_rule_for_other_table(message);
-  plain_route_in(message, kDevice, 0);
+  plain_route_in(message, kDevice);
+  prefix_and_metric_in(message);
   device_in(message);
   assigned_address_in(message);
   resolution_in(message);

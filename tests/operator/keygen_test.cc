@@ -63,21 +63,14 @@ TEST_F(KeygenTest, RoutesNoPrefixIntoTheMeshAtARouterThatSharesIt) {
   EXPECT_THAT(config("a").routes, ElementsAre(wire::Prefix::parse("10.3.0.0/16").value()));
 }
 
-TEST_F(KeygenTest, RoutesAnAggregateAroundARoutersOwnPrefixes) {
-  const auto routes_at_a = [&](const std::string& own, const std::string& others) {
-    run(absl::StrReplaceAll(kMesh, {{"  routes: [10.0.0.0/8]\n", ""}, {"10.1.0.0/16", own}, {"10.3.0.0/16", others}}));
-    std::vector<std::string> routes;
-    for (const wire::Prefix& route : config("a").routes) routes.push_back(to_text(route));
-    return routes;
-  };
-  EXPECT_THAT(routes_at_a("10.1.0.0/16, 10.6.0.0/15", "10.0.0.0/13, 10.1.7.0/24"),
-              ElementsAre("10.0.0.0/16", "10.2.0.0/15", "10.4.0.0/15", "10.1.7.0/24"));
-  EXPECT_THAT(routes_at_a("'2001:db8::/34'", "'2001:db8::/32'"),
-              ElementsAre("2001:db8:4000::/34", "2001:db8:8000::/33"));
-  EXPECT_THAT(routes_at_a("10.1.0.0/16", "'::/1'"), ElementsAre("::/1"));
-  // The parts would outbid the host's default route, or the subnet round its own address.
-  EXPECT_THAT(routes_at_a("10.1.0.0/16", "0.0.0.0/0, '::/0'"), ElementsAre("0.0.0.0/0", "::/0"));
-  EXPECT_THAT(routes_at_a("10.1.0.1/32", "10.0.0.0/8"), ElementsAre("10.0.0.0/8"));
+TEST_F(KeygenTest, LeavesItToTheRouterToSplitAnAggregateWhetherOrNotItLearns) {
+  for (const char* setting : {"", "  learn_routes: false\n"}) {
+    run(absl::StrReplaceAll(kMesh, {{"  routes: [10.0.0.0/8]\n", setting}, {"10.3.0.0/16", "10.0.0.0/8"}}));
+    EXPECT_THAT(config("a").routes, ElementsAre(wire::Prefix::parse("10.0.0.0/8").value()));
+    EXPECT_TRUE(config("a").splits_routes());
+  }
+  run(kMesh);
+  EXPECT_FALSE(config("a").splits_routes());
 }
 
 TEST_F(KeygenTest, KeepsTheSizeOfDatagramsWhenAnIpv6RouterIsAdded) {
@@ -221,7 +214,7 @@ TEST_F(KeygenTest, NorDoesItWhenThePublicKeyIsGoneToo) {
 
 TEST_F(KeygenTest, WarnsOfJustThePrefixesThatRoutesLeaveOut) {
   const auto uncovered = [&](const std::string& routes, const std::string& prefix) {
-    return run(absl::StrReplaceAll(kMesh, {{"10.0.0.0/8", routes}, {"10.3.0.0/16", prefix}})).routes.uncovered;
+    return run(absl::StrReplaceAll(kMesh, {{"10.0.0.0/8", routes}, {"10.3.0.0/16", prefix}})).uncovered;
   };
   EXPECT_THAT(uncovered("10.0.0.0/8", "10.3.0.0/16"), IsEmpty());
   EXPECT_THAT(uncovered("10.0.0.0/8", "198.51.100.0/24"), ElementsAre("198.51.100.0/24 of c at a"));
@@ -230,18 +223,6 @@ TEST_F(KeygenTest, WarnsOfJustThePrefixesThatRoutesLeaveOut) {
   EXPECT_THAT(uncovered("10.0.0.0/16", "10.0.0.0/15"), IsEmpty());  // the rest is a's own
   EXPECT_THAT(uncovered("0.0.0.0/0", "'3fff::/32'"), ElementsAre("3fff::/32 of c at a"));
   EXPECT_THAT(uncovered("", "198.51.100.0/24"), IsEmpty());
-}
-
-TEST_F(KeygenTest, WarnsOfAnAggregateThatItCannotRouteAroundARoutersOwnPrefix) {
-  const auto swallowed = [&](const std::string& own, const std::string& aggregate) {
-    return run(absl::StrReplaceAll(
-                   kMesh, {{"  routes: [10.0.0.0/8]\n", ""}, {"10.1.0.0/16", own}, {"10.3.0.0/16", aggregate}}))
-        .routes.swallowed;
-  };
-  EXPECT_THAT(swallowed("10.1.0.1/32", "10.0.0.0/8"), ElementsAre("10.1.0.1/32 in 10.0.0.0/8 at a"));
-  EXPECT_THAT(swallowed("192.0.3.0/24", "192.0.0.0/16"), ElementsAre("192.0.3.0/24 in 192.0.0.0/16 at a"));
-  EXPECT_THAT(swallowed("10.1.0.0/16", "10.0.0.0/8"), IsEmpty());
-  EXPECT_THAT(swallowed("10.1.0.1/32", "0.0.0.0/0"), IsEmpty());
 }
 
 TEST_F(KeygenTest, PrivateKeysAreForTheirOwnerAndRefusedOtherwise) {

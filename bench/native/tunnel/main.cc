@@ -47,7 +47,7 @@ void relay(std::span<char*, 2> sides) {
   std::vector<Descriptor> sockets;
   const auto open = [&](const char* side) {
     if (std::string_view(side) != "tun") return sockets.emplace_back(socket_to(side)).get();
-    return tun.emplace("bare", kMtu, /*offloads=*/true, std::vector<wire::Prefix>()).descriptor();
+    return tun.emplace("bare", kMtu, /*offloads=*/true).descriptor();
   };
   std::array<pollfd, 2> ends{pollfd{open(sides[0]), POLLIN}, pollfd{open(sides[1]), POLLIN}};
   for (Buffer memory(kLargestOffloaded); ::poll(ends.data(), ends.size(), -1) > 0;) {

@@ -1,0 +1,29 @@
+# tallyd's own routes
+
+**The problem.** Eight bugs had three causes. `tallyd` believed that a route was there until the kernel told it otherwise. It copied an address to its TUN device, which FRR does not expect.
+And `tally keygen` had to split aggregates without seeing the host's routes.
+
+**What was done.** `OwnRoutes` works out the routes from the configuration, the certificates, and the host's addresses and routes, and compares them with the kernel's list. A start, a reload, news and a timer all run that one function.
+The kernel is asked only for static routes into the device, so it hands over none of a routing daemon's.
+
+## The host's source address
+
+| option | outcome |
+|---|---|
+| The device borrows a certified address | What there was. It covered a routing daemon's routes too, but broke FRR [in](bugs/borrowed-address-breaks-frr.md) [two](bugs/frr-takes-tally0-for-the-lan.md) ways |
+| A source on each route | Linux deletes an IPv4 route with its source, so customers would lose theirs whenever VRRP moves an address |
+| **A second route with the source, one metric lower** | Twice the routes, but only where the kernel would choose wrongly. A routing daemon must be told the source for its own |
+| IPv6 address labels | Not built. To make one address win on this device changes which wins on the others |
+| Source NAT in the firewall | Not built. It turns on connection tracking, and cannot tell an address that a program has chosen |
+
+## Aggregates
+
+| option | outcome |
+|---|---|
+| A table of its own, behind three policy rules | Not built. FRR and BIRD resolve next hops in the main table. A second table makes the kernel note every packet's next hop. And rules outlive the device |
+| **Parts, only while the aggregate would beat the host's route** | The same choices as those rules, up to a second late |
+
+## The metric
+
+FRR takes the top byte for a distance. 254 loses even to a floating static route, and leaves 255 to the unreachable default route that FRR's manual puts in a VRF.
+It also loses to iBGP, so an egress that announces the prefix of its own next hop might have displaced the route to it. FRR does not install such a route.

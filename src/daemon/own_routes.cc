@@ -1,0 +1,184 @@
+#include "daemon/own_routes.h"
+
+#include <absl/container/flat_hash_map.h>
+
+#include "daemon/interfaces.h"
+#include "daemon/log.h"
+#include "daemon/netlink.h"
+#include "daemon/process.h"
+#include "daemon/source_addresses.h"
+#include "daemon/tun.h"
+#include "operator/mesh_routes.h"
+
+namespace tallymesh {
+namespace {
+
+// The kernel walks its whole table to list a few routes, so beside a full one the looks are rarer.
+constexpr Duration kShortestPause = 1s;
+constexpr Duration kLongestPause = 10s;
+constexpr int kPausePerWork = 100;
+constexpr Duration kBurstOfNews = 5ms;
+constexpr int kMostQuestions = 16;  // about one prefix
+
+// Earlier versions gave it to their routes, and to addresses that they copied to the device, which outlives an upgrade.
+constexpr uint32_t kFormerMetric = 2048;
+
+bool is_for_lack_of_ipv6(const std::system_error& error) {
+  return error.code() == std::errc::permission_denied || error.code() == std::errc::operation_not_supported;
+}
+
+// The length of the host's longest route that holds all of the prefix, or 0 if none shows. The kernel answers only for
+// one address at a time, so the routes within the prefix are stepped over.
+uint8_t length_of_hosts_route(const wire::Prefix& prefix) {
+  wire::Address address = prefix.address;
+  for (int asked = 0; asked < kMostQuestions; ++asked) {
+    const auto route = route_towards(address);
+    if (!route) return 0;
+    if (route->prefix.length <= prefix.length) return OwnRoutes::is_own(route->metric) ? 0 : route->prefix.length;
+    address = last_address_in(wire::Prefix::covering(address, route->prefix.length));
+    if (address == last_address_in(prefix)) return prefix.length;
+    for (auto byte = address.rbegin(); ++*byte == 0;) ++byte;
+  }
+  return 0;
+}
+
+}  // namespace
+
+OwnRoutes::Terms::Terms(const DaemonConfig& config) {
+  if (config.tun.empty()) return;
+  routes = config.routes;
+  certified = certified_prefixes(config);
+  for (const auto& [name, endpoint] : config.neighbors) neighbors.push_back({endpoint.address, 128});
+  learns = config.learn_routes;
+  splits = config.splits_routes();
+}
+
+OwnRoutes::OwnRoutes(unsigned device, const DaemonConfig& config, Alarm alarm)
+    : device_(device), alarm_(std::move(alarm)), terms_(config) {}
+
+void OwnRoutes::start() {
+  look_and_report();
+  thread_ = std::jthread(std::bind_front(&OwnRoutes::follow, this));
+}
+
+void OwnRoutes::reconfigure(const DaemonConfig& config) {
+  const std::lock_guard lock(mutex_);
+  Terms old = std::exchange(terms_, Terms(config));
+  try {
+    if (!look(/*is_trial=*/true).empty()) on_news();
+  } catch (const std::system_error&) {
+    terms_ = std::move(old);
+    look(/*is_trial=*/false);
+    throw;
+  }
+}
+
+void OwnRoutes::set_certified_to_others(Prefixes prefixes) {
+  const std::lock_guard lock(mutex_);
+  others_ = std::move(prefixes);
+  on_news();
+}
+
+void OwnRoutes::on_news() {
+  const std::lock_guard lock(news_mutex_);
+  has_news_ = true;
+  news_.notify_one();
+}
+
+void OwnRoutes::follow(const std::stop_token& stop) {
+  for (Duration work{};;) {
+    std::unique_lock lock(news_mutex_);
+    news_.wait_for(lock, stop, std::clamp(kPausePerWork * work, kShortestPause, kLongestPause),
+                   [this] { return has_news_; });
+    news_.wait_for(lock, stop, std::clamp(work, kBurstOfNews, kShortestPause), [] { return false; });
+    if (stop.stop_requested()) return;
+    has_news_ = false;
+    lock.unlock();
+    const Duration before = processor_time(CLOCK_THREAD_CPUTIME_ID);
+    look_and_report();
+    work = processor_time(CLOCK_THREAD_CPUTIME_ID) - before;
+  }
+}
+
+void OwnRoutes::look_and_report() {
+  const std::lock_guard lock(mutex_);
+  std::string refusal;
+  try {
+    refusal = look(/*is_trial=*/false);
+  } catch (const std::system_error& error) {
+    refusal = error.what();
+  }
+  if (std::exchange(last_refusal_, refusal) == refusal || refusal.empty()) return;
+  write_log(LogLevel::err, {{"event", "routes_missing"}, {"detail", refusal}});
+  alarm_(refusal);
+}
+
+// Returns why, if the kernel refuses a route: that must not keep the others out. The old ones go last, so that no
+// packet finds neither.
+std::string OwnRoutes::look(bool is_trial) {
+  const std::vector<AssignedAddress> addresses = read_addresses();
+  mend_addresses(addresses);
+  absl::flat_hash_map<std::pair<wire::Prefix, uint32_t>, PlainRoute> found;
+  for (const PlainRoute& route : read_plain_routes(device_)) {
+    if (is_own(route.metric) || (is_first_look_ && route.metric == kFormerMetric))
+      found[{route.prefix, route.metric}] = route;
+  }
+  std::string refusal;
+  absl::flat_hash_set<wire::Prefix> held;
+  absl::flat_hash_set<wire::Prefix> refused;
+  for (const PlainRoute& route : wanted_routes(addresses)) {
+    const auto there = found.extract({route.prefix, route.metric});
+    const bool is_main = route.metric == kMetric;
+    if (!there && is_main && held_.contains(route.prefix)) has_lost_ = true;
+    try {
+      if (!there || there.mapped().source != route.source) add_route(device_, route);
+      if (is_main) held.insert(route.prefix);
+    } catch (const std::system_error& error) {
+      if (!is_main) continue;  // as when its source has just gone
+      const bool is_new = !held_.contains(route.prefix) && !refused_.contains(route.prefix);
+      if (is_trial && is_new && !is_for_lack_of_ipv6(error)) throw;
+      refused.insert(route.prefix);
+      refusal = error.what() + std::string(is_for_lack_of_ipv6(error) ? "; is IPv6 switched off?" : "");
+    }
+  }
+  held_ = std::move(held);
+  refused_ = std::move(refused);
+  for (const auto& [key, route] : found) remove_route(device_, route);
+  is_first_look_ = false;
+  return refusal;
+}
+
+void OwnRoutes::mend_addresses(const std::vector<AssignedAddress>& addresses) const {
+  bool has_placeholder = false;
+  for (const AssignedAddress& one : addresses) {
+    if (one.device != device_) continue;
+    has_placeholder |= one.address == Tun::kPlaceholderAddress;
+    if (is_first_look_ && one.metric == kFormerMetric && one.address != Tun::kPlaceholderAddress)
+      remove_address(device_, one.address, "take an address from " + device_name(device_));
+  }
+  if (!has_placeholder) add_address(device_, Tun::kPlaceholderAddress, "give " + device_name(device_) + " an address");
+}
+
+OwnRoutes::Prefixes OwnRoutes::wanted_prefixes() const {
+  Prefixes whole = terms_.routes;
+  if (terms_.learns) std::ranges::copy(routes_into_mesh(others_, terms_.certified), std::back_inserter(whole));
+  if (!terms_.splits) return whole;
+  Prefixes kept_out = terms_.certified;
+  std::ranges::copy(terms_.neighbors, std::back_inserter(kept_out));
+  return route_around(whole, kept_out, length_of_hosts_route);
+}
+
+std::vector<PlainRoute> OwnRoutes::wanted_routes(const std::vector<AssignedAddress>& addresses) const {
+  const MeshSources sources = sources_into_mesh(addresses, device_, terms_.certified, others_);
+  std::vector<PlainRoute> routes;
+  absl::flat_hash_set<wire::Prefix> seen;
+  for (const wire::Prefix& prefix : wanted_prefixes()) {
+    if (!seen.insert(prefix).second) continue;
+    routes.push_back({prefix, kMetric});
+    if (const auto& source = wire::is_ipv4(prefix.address) ? sources.ipv4 : sources.ipv6)
+      routes.push_back({prefix, kMetricWithSource, source});
+  }
+  return routes;
+}
+
+}  // namespace tallymesh

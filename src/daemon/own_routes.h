@@ -1,0 +1,75 @@
+// tallyd's own routes into the TUN device. The kernel does not tell of every one that goes, so none is taken to be
+// there: a thread compares what is wanted with what the kernel lists, every second or so and whenever there is news.
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+
+#include <condition_variable>
+#include <thread>
+
+#include "daemon/rtnetlink.h"
+#include "operator/daemon_config.h"
+
+namespace tallymesh {
+
+class OwnRoutes {
+ public:
+  using Prefixes = std::vector<wire::Prefix>;
+  using Alarm = std::function<void(const std::string&)>;  // for any thread
+
+  // The host's own routes to the same prefix must win, also those that FRR has yet to install. It takes the top byte of
+  // a kernel route's metric for its distance, which is 254 here.
+  static constexpr uint32_t kMetric = 4'270'000'000;
+  // A route that names a source goes with that address. So it is a second one, and customers never miss theirs.
+  static constexpr uint32_t kMetricWithSource = kMetric - 1;
+  static bool is_own(uint32_t metric) { return metric == kMetric || metric == kMetricWithSource; }
+
+  OwnRoutes(unsigned device, const DaemonConfig& config, Alarm alarm);
+  // Returns once the kernel has the routes.
+  void start();
+
+  // These two may take seconds. The first throws if the kernel refuses a new route, and leaves all as it was; but a
+  // host without IPv6 goes without those routes.
+  void reconfigure(const DaemonConfig& config);
+  void set_certified_to_others(Prefixes prefixes);
+
+  // These two never wait.
+  void on_news();
+  // Whether a route has gone since the last call. Other programs' routes may have gone with it, as silently.
+  bool take_loss() { return has_lost_.exchange(false); }
+
+ private:
+  struct Terms {
+    explicit Terms(const DaemonConfig& config);
+
+    Prefixes routes;
+    Prefixes certified;
+    Prefixes neighbors;
+    bool learns = false;
+    bool splits = false;
+  };
+
+  void follow(const std::stop_token& stop);
+  void look_and_report();
+  std::string look(bool is_trial);
+  Prefixes wanted_prefixes() const;
+  std::vector<PlainRoute> wanted_routes(const std::vector<AssignedAddress>& addresses) const;
+  void mend_addresses(const std::vector<AssignedAddress>& addresses) const;
+
+  unsigned device_;
+  Alarm alarm_;
+  std::mutex mutex_;  // for these six, and held through a look
+  Terms terms_;
+  Prefixes others_;
+  absl::flat_hash_set<wire::Prefix> held_;  // by the kernel after the last look
+  absl::flat_hash_set<wire::Prefix> refused_;
+  bool is_first_look_ = true;
+  std::string last_refusal_;
+  std::atomic<bool> has_lost_ = false;
+  std::mutex news_mutex_;
+  std::condition_variable_any news_;
+  bool has_news_ = false;
+  std::jthread thread_;
+};
+
+}  // namespace tallymesh
