@@ -64,6 +64,33 @@ TEST_F(ParallelCircuits, LoseNothingToACutOfEitherAndAreShapedToWhatIsLeftAtBoth
   }
 }
 
+TEST_F(ParallelCircuits, LoseNothingToACutOfTheQuickOneThoughTheOtherIsTooSlowToBeUsedBesideIt) {
+  for (const int delay_ms : {100, 130, 180, 240}) {
+    for (const std::string cut : {"[[p, q]]", "[[p, q]], one_way: true", "[[q, p]], one_way: true"}) {
+      SCOPED_TRACE(nth(cut, delay_ms));
+      constexpr auto kEvents =
+          "{{at_s: 0, impair: {{links: [[p, q]], delay_ms: {}}}, circuit: 2}}, {{at_s: 5, cut: {}, circuit: 1}}";
+      expect_no_harm(Outcome(sim::Simulation(with(300, fmt::format(kEvents, delay_ms, cut), 12)).finish()));
+    }
+  }
+}
+
+// A whole train would hold the thin wire for a quarter of a second.
+TEST(AThinCircuitBesideAWideOne, StaysUpUnderLoad) {
+  Sketch map;
+  map.line({"p", "q"}, "cost: 1, delay_ms: 1, circuits: [{capacity_mbps: 1000}, {capacity_mbps: 2}]");
+  sim::Simulation run(map.scenario(1, R"(
+duration_s: 5
+network: {datagram_bytes: 1472, wire_loss: 0, batch_ms: 5}
+traffic: {pps_per_router: 0, streams: [{name: acme, from: p, to: q, pps: 9000, size: 1250}]}
+events: [{at_s: 0, impair: {links: [[p, q]], capacity_mbps: 2.2}, circuit: 2}])"));
+  run.run_until(4s);
+  const pb::Neighbor link = run.router("p")->status(Router::Detail::kBrief).neighbors(0);
+  EXPECT_EQ(link.datagrams_repaired(), 0);
+  EXPECT_GT(link.circuits(1).bytes_sent(), 80'000) << "its share is a five-hundredth";
+  EXPECT_THAT(Outcome(run.finish()).events("circuit_down"), testing::IsEmpty());
+}
+
 TEST_F(ParallelCircuits, AreOnlyAFullLinkIfWhatIsLeftIsTooLittle) {
   const Outcome outcome(sim::Simulation(with(2400, "{at_s: 5, cut: [[p, q]], circuit: 2}", 60)).finish());
   EXPECT_LT(loss_between(outcome, 6, 58), 0.65) << "10 Mbit/s carry 900 packets a second";

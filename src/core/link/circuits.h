@@ -6,6 +6,8 @@
 // brought. So no stall takes one down, and the last one fails only with the link.
 #pragma once
 
+#include <utility>
+
 #include "base/pacing.h"
 #include "wire/circuit.h"
 
@@ -30,6 +32,8 @@ class Circuits {
 
   // For so many bytes on the wire, which stay together.
   wire::Lane lane_for(size_t bytes) { return terms_.empty() ? wire::Lane() : choose(bytes); }
+  // The circuit whose turn it is would be busy with so many bytes for too long, and its checks would come late.
+  bool is_too_much_for_next(size_t bytes) const;
   // For a probe or its answer, of which not all may be lost with one circuit.
   wire::Lane next_in_turn();
 
@@ -42,6 +46,10 @@ class Circuits {
   bool are_several() const { return !each_.empty(); }
   // What that can add to a round trip.
   Duration spread() const;
+  // For how much longer than a round trip an answer may take, should only the slowest circuit be left.
+  Duration failover_time(Instant now) const;
+  // By how much the round trip has grown since the last call, as a slow spare has taken over.
+  Duration take_lengthening() { return std::exchange(lengthening_, 0s); }
   // What the neighbour sent on it until it heard of that is no sign of a bad wire.
   bool has_just_lost_one(Instant now) const { return lost_one_ > now - limits::kLate; }
   wire::CircuitSet up() const { return up_; }
@@ -60,7 +68,10 @@ class Circuits {
     Totals totals;
   };
 
+  uint8_t next_circuit() const;
   wire::Lane choose(size_t bytes);
+  void on_late_check(Instant now, uint32_t rounds_behind);
+  Duration spares_lag(Instant now) const { return now < spare_known_until_ ? spares_lag_ : 0s; }
   size_t begin_round(Instant now, const wire::CircuitCheck& check);
   void decide(Instant now);
   Duration own_spread() const;
@@ -75,6 +86,9 @@ class Circuits {
   std::vector<Instant> round_began_;
   Instant last_check_{};
   Instant lost_one_ = Instant::never();
+  Duration spares_lag_{};  // of a circuit that works, but is too slow to be used beside the others
+  Instant spare_known_until_{};
+  Duration lengthening_{};
   uint32_t round_ = 0;
   Ticker rounds_{kCheckPeriod};
 

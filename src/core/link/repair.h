@@ -55,6 +55,8 @@ class Outbox {
   size_t parcels() const { return flights_.size(); }
   // As Circuits::spread().
   void set_spread(Duration spread) { spread_ = spread; }
+  // The way is known to have become longer by that much. Else every repair would be sent many times.
+  void lengthen(Duration by) { round_trip_ = std::max(round_trip_, std::min(least_round_trip_ + by, limits::kLate)); }
   Duration round_trip() const { return round_trip_; }
   // Receipts have spoken of every number below.
   uint64_t receipted() const { return receipted_; }
