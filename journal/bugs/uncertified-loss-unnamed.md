@@ -1,13 +1,13 @@
-# uncertified-loss-unnamed: loss on a link without a capacity is not named
+# uncertified-loss-unnamed: loss on a link without a capacity was not named
 
-**State:** not reached.
-**Known issue:** A link with no certified capacity that loses datagrams at random, or behind a policer, gets no `loss` fault, so it raises no alert until it is `lossy`: certify such links.
+**State:** fixed.
 
-**How it showed.** On two real routers a box dropped 3% of the datagrams of a link that carried 4 Mbit/s. With a capacity of 98 Mbit/s the link had the fault `loss`. Without one it had no fault and no verdict in 25 s.
-Behind a policer it became `lossy`, again with no fault. d0ea2076 does the same.
+**How it showed.** Found by a tester. On two real routers a box dropped 3% of the datagrams of a link that carried 4 Mbit/s. With a certified capacity the link had the fault `loss`. Without one it had no fault.
 
-**Cause.** `RateWatch::does_badly` looks only for a queue on such a link.
+**Cause.** `RateWatch::does_badly` looked only for a queue on such a link, since the router measures it by filling it, and so causes some loss itself.
 
-**Tried.** Nothing. The router measures such a link by filling it, so some of its loss is the router's own doing, and a rule must tell that apart.
+**Fix.** It looks for repairs too. The fault needs over 1% of them in five seconds running, and the [pace](uncertified-link.md) loses only for a moment, when it tries for more.
 
-**Test.** `RateWatch.TellsOfLossOnALinkWithoutACapacity` is expected to fail.
+**Test.** `RateWatch.TellsOfLossOnALinkWithoutACapacity`, and on real routers `test_a_wire_that_loses_datagrams_at_random_is_named_and_is_not_called_full`.
+
+**Cost.** None that was seen.

@@ -132,7 +132,7 @@ size_t Daemon::Loop::sift(std::span<const UdpSocket::Datagram> received) {
     const Bytes datagram = received[count].bytes;
     bytes += datagram.size();
     if (link && is_size_probe(datagram)) {
-      underlay_->on_probe(*link, datagram);
+      underlay_->on_probe(neighbor ? from : *neighbors_.find(source, from.address), datagram);
     } else if (!backpressure_.discards(source, datagram.size()) && wrapper_.on_receive(neighbor, datagram)) {
       for_router_.push_back(datagram);
     }

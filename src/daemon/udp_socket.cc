@@ -139,17 +139,26 @@ Descriptor UdpSocket::open_receiver(const Endpoint& listen, bool beside_own) con
   return socket;
 }
 
-int UdpSocket::sender_of(size_t message) const {
-  if (const size_t port = source_ports_[message]; port > 0 && port_senders_[port]->get() >= 0)
-    return port_senders_[port]->get();
-  const auto own = senders_.empty() ? senders_.end() : senders_.find(endpoint_of(out_.addresses[message]));
-  return own == senders_.end() || own->second.get() < 0 ? socket_.get() : own->second.get();
+Destination UdpSocket::destination_of(size_t message) const {
+  return {endpoint_of(out_.addresses[message]), source_ports_[message]};
+}
+
+// If a further source port has no socket to be had, its datagrams leave from the port that the router listens on.
+int UdpSocket::sender_for(const Destination& to) const {
+  const auto own = senders_.empty() ? senders_.end() : senders_.find(to);
+  const Descriptor& shared = to.source_port > 0 ? *port_senders_[to.source_port] : socket_;
+  const int sender = own == senders_.end() ? shared.get() : own->second.get();
+  if (sender >= 0) return sender;
+  return to.source_port > 0 ? sender_for({to, 0}) : socket_.get();
 }
 
 // False if that has been tried before. The socket is not connected, which would fix its source address. If none can be
 // spared, the receiver goes on sending, and must then fragment.
-bool UdpSocket::open_sender(const Endpoint& to) {
-  const auto [entry, is_new] = senders_.try_emplace(to);
+bool UdpSocket::open_sender(const Destination& to) {
+  // A further port's socket does fragment, and a neighbour that cannot be reached must not cost one for each port.
+  if (to.source_port > 0 && errno == EAGAIN && !senders_.contains(to))
+    return senders_.emplace(to, open_on_any_port()).second;
+  const auto [entry, is_new] = senders_.try_emplace({to, 0});
   if (!is_new) return false;
   Descriptor sender = open(listen_);
   const SocketAddress address = address_of(listen_, ipv4_);
@@ -165,15 +174,17 @@ bool UdpSocket::open_sender(const Endpoint& to) {
   return true;
 }
 
-// If there is none to be had, its datagrams leave from the port that the router listens on.
-void UdpSocket::open_port(uint8_t source_port) {
-  port_senders_.resize(std::max<size_t>(port_senders_.size(), source_port + 1));
-  if (port_senders_[source_port]) return;
+Descriptor UdpSocket::open_on_any_port() const {
   Descriptor sender = open(listen_);
   const SocketAddress address = address_of({listen_.address, 0}, ipv4_);
   const bool is_open = can_be_spared(sender) && attach_zero(sender, SO_ATTACH_FILTER) &&
                        ::bind(sender.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) == 0;
-  port_senders_[source_port] = is_open ? std::move(sender) : Descriptor();
+  return is_open ? std::move(sender) : Descriptor();
+}
+
+void UdpSocket::open_port(uint8_t source_port) {
+  port_senders_.resize(std::max<size_t>(port_senders_.size(), source_port + 1));
+  if (!port_senders_[source_port]) port_senders_[source_port] = open_on_any_port();
 }
 
 void UdpSocket::set_source(const Endpoint& to, const std::optional<wire::Address>& source) {
@@ -312,7 +323,7 @@ void UdpSocket::flush(Departures* departures) {
     size_t count = 1;
     while (next + count < queued_ && sender_of(next + count) == sender) ++count;
     const int sent = ::sendmmsg(sender, &out_.headers[next], count, 0);
-    if (sent <= 0 && open_sender(endpoint_of(out_.addresses[next]))) continue;
+    if (sent <= 0 && open_sender(destination_of(next))) continue;
     const msghdr& first = out_.headers[next].msg_hdr;
     // The way to this neighbour takes no trains: its device makes no checksums, or its MTU is too small.
     const bool is_unfit = sent <= 0 && find_control<uint16_t>(first, SOL_UDP, UDP_SEGMENT) &&

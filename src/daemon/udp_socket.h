@@ -3,7 +3,8 @@
 //
 // One socket receives, and sends for as long as it takes everything. But what waits for a device stays charged to its
 // socket, so a wire that has stalled uses up that buffer; and it does not fragment. So a neighbour whose datagram it
-// refuses gets a socket of its own, which sends that datagram and all later ones.
+// refuses gets a socket of its own, which sends that datagram and all later ones. The same goes for the socket of each
+// further source port.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -24,10 +25,14 @@ using KernelDrops = std::map<std::string, uint64_t>;
 // Of the kernel's route to there, less whatever ICMP has taught it. Empty if it has none.
 std::optional<size_t> known_path_mtu(const Endpoint& to, const wire::Address& from);
 
-// Any source port but 0 is a number for one that the kernel has picked, the same for all neighbours.
+// Any source port but 0 is a number for one that the kernel has picked.
 struct Destination : Endpoint {
   Destination(const Endpoint& to = {}, uint8_t from_port = 0) : Endpoint(to), source_port(from_port) {}
   bool operator==(const Destination&) const = default;
+  template <typename H>
+  friend H AbslHashValue(H hash, const Destination& to) {
+    return H::combine(std::move(hash), static_cast<const Endpoint&>(to), to.source_port);
+  }
 
   uint8_t source_port;
 };
@@ -106,8 +111,11 @@ class UdpSocket {
 
   Descriptor open(const Endpoint& listen) const;
   Descriptor open_receiver(const Endpoint& listen, bool beside_own) const;
-  int sender_of(size_t message) const;
-  bool open_sender(const Endpoint& to);
+  Destination destination_of(size_t message) const;
+  int sender_for(const Destination& to) const;
+  int sender_of(size_t message) const { return sender_for(destination_of(message)); }
+  bool open_sender(const Destination& to);
+  Descriptor open_on_any_port() const;
   void open_port(uint8_t source_port);
   void name_source(msghdr& message, const Endpoint& to) const;
   void queue(const Destination& to, Bytes message);
@@ -122,7 +130,7 @@ class UdpSocket {
   int dscp_ = 0;
   size_t slot_bytes_;
   Descriptor socket_;
-  absl::flat_hash_map<Endpoint, Descriptor> senders_;
+  absl::flat_hash_map<Destination, Descriptor> senders_;
   absl::flat_hash_map<Endpoint, wire::Address> sources_;
   bool sends_trains_;
   bool receives_trains_;

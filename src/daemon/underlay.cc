@@ -106,7 +106,7 @@ bool RateWatch::has_long_queue(const Second& second) const {
 // A queue lengthens the round trip for both ends, so only the one that sends more may speak.
 bool RateWatch::does_badly(const Second& second) const {
   if (second.sent_bps < std::max(kLeastBps, second.received_bps / 2)) return false;
-  if (second.capacity_bps == 0) return has_long_queue(second);
+  if (second.capacity_bps == 0) return has_long_queue(second) || second.repaired_share > kManyRepairs;
   return second.sent_bps * (1 - second.repaired_share) < kNearCapacity * second.capacity_bps &&
          (has_long_queue(second) || second.waited_in_kernel || second.repaired_share > kManyRepairs);
 }

@@ -25,6 +25,7 @@ class SizeSearch {
   // One was lost beyond repair, so the search begins without a round for the full size alone.
   void hurry() { is_sure_ = false, rounds_ = std::max(rounds_, 1); }
 
+  bool has_begun() const { return rounds_ > 0; }
   // Long before the limit is known, and so for a moment on a lossy wire too.
   bool may_be_limited() const { return rounds_ > 1; }
   // Empty unless larger ones keep getting lost.

@@ -4,8 +4,6 @@
 
 #include <random>
 
-#include "known_bug.h"
-
 namespace tallymesh {
 namespace {
 
@@ -79,7 +77,7 @@ TEST(RateWatch, TellsOfLossAloneButCallsNoLinkFullForIt) {
 
 TEST(RateWatch, TellsOfLossOnALinkWithoutACapacity) {
   const RateWatch watch = watch_after(5, {.sent_bps = 4e6, .repaired_share = 0.03, .round_trip = 10ms});
-  known_bug("uncertified-loss-unnamed", [&] { EXPECT_TRUE(watch.loss()); });
+  EXPECT_TRUE(watch.loss());
 }
 
 TEST(RateWatch, ForgetsAfterTenMinutes) {

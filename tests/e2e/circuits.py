@@ -42,9 +42,9 @@ class Pair(Mesh):
                                 f"ip route add {ends[1 - near]} {hops}")
             self.entry(name)["settings"] = {"underlay_devices": self.devices[name]}
 
-    def cut(self, cable):
+    def cut(self, cable, match=""):
         """From a to b only, and the carrier stays up."""
-        rule = f"type filter hook prerouting priority -450; iifname {self.devices['b'][cable]} drop;"
+        rule = f"type filter hook prerouting priority -450; iifname {self.devices['b'][cable]} {match} drop;"
         self["b"].host.run(f"nft 'table inet fault {{ chain cut {{ {rule} }}; }}'")
 
     def mend(self):

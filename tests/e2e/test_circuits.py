@@ -1,9 +1,10 @@
 """Parallel circuits and bundles between real routers."""
 import subprocess
+from pathlib import Path
 
 import pytest
 from circuits import Pair
-from namespaces import needs_root
+from namespaces import eventually, needs_root
 from plain_mesh import BIN, Stream
 
 pytestmark = needs_root
@@ -61,6 +62,25 @@ def test_one_flow_crosses_both_members_of_a_bundle_in_order(tmp_path):
             stream.flows(2000)
         assert_unharmed(mesh, stream)
         assert min(mesh.bytes_by_cable()) > sum(mesh.bytes_by_cable()) / 4
+
+
+@pytest.mark.parametrize("source_ports", [0, 256])
+def test_a_link_fits_the_one_of_its_cables_that_loses_large_datagrams(tmp_path: Path, source_ports: int) -> None:
+    with Pair(tmp_path, cables=2, mbps=20, source_ports=source_ports) as mesh:
+        a, b = mesh
+        for device in mesh.devices["a"]:  # or a cable would carry a whole train as one
+            a.host.run(f"ethtool -K {device} tx-udp-segmentation off gso off")
+        mesh.start()
+        mesh.cut(1, "meta length > 1400")
+        a.host.start("ping", *f"-q -i 0.01 -s 1350 -I {a.address} {b.address}".split(), stdout=subprocess.DEVNULL)
+        eventually(lambda: mesh.link_at("a")["datagrams_repaired"] > 0, "the loss")
+
+        def repairs_for_a_hundred_packets() -> int:
+            before = mesh.link_at("a")
+            eventually(lambda: mesh.link_at("a")["packets_sent"] > before["packets_sent"] + 100, "traffic")
+            return int(mesh.link_at("a")["datagrams_repaired"] - before["datagrams_repaired"])
+
+        eventually(lambda: repairs_for_a_hundred_packets() + repairs_for_a_hundred_packets() < 5, "small datagrams", 40)
 
 
 @pytest.mark.parametrize("terms, complaint", [

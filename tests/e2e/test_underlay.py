@@ -11,7 +11,7 @@ from pathlib import Path
 
 import pytest
 from namespaces import eventually, needs_root
-from plain_mesh import BIN, Mesh
+from plain_mesh import BIN, Mesh, Router
 
 pytestmark = needs_root
 PIDFD_GETFD = 438
@@ -108,10 +108,11 @@ def test_a_link_slower_than_its_certificate_says_is_named_with_its_rate(tmp_path
         assert 10 <= int(rate[1]) <= 25 and not fault(mesh[towards], "rate")
 
 
-def test_a_wire_that_loses_datagrams_at_random_is_named_and_is_not_called_full(tmp_path: Path) -> None:
+@pytest.mark.parametrize("capacity", [98, 0])
+def test_a_wire_that_loses_datagrams_at_random_is_named_and_is_not_called_full(tmp_path: Path, capacity: int) -> None:
     with Mesh(tmp_path, {"a-b": 1}) as mesh:
         a, b = mesh
-        mesh.description["links"][0]["capacity_mbps"] = 98
+        mesh.description["links"][0] |= {"capacity_mbps": capacity} if capacity else {}
         mesh.start()
         chain = "type filter hook input priority 0; udp dport 7475 numgen random mod 100 < 3 drop;"
         b.host.run(f"nft 'add table ip t; add chain ip t c {{ {chain} }}'")
@@ -136,23 +137,46 @@ def test_tcp_does_not_fill_the_kernels_queue_for_a_link_without_a_capacity(tmp_p
         assert (marks > 0, a.status()["process"]["kernel_drops"]["early_drop"] > 0) == (ecn, not ecn)
 
 
+def stall_the_wire_to_b(a: Router) -> None:
+    a.host.run("tc qdisc add dev to-b root handle 1: tbf rate 8bit burst 2k limit 1m")
+    a.host.run("tc qdisc add dev to-b parent 1:1 pfifo limit 1000000")
+    a.host.run("ip neighbour replace 198.18.1.2 dev to-b lladdr 02:00:00:00:00:01")
+
+
+def fill_with_datagrams_for_b(a: Router, descriptor: str) -> None:
+    process = os.pidfd_open(a.process.pid)
+    with socket.socket(fileno=ctypes.CDLL(None).syscall(PIDFD_GETFD, process, int(descriptor), 0)) as charged:
+        with pytest.raises(BlockingIOError):
+            for _ in range(100_000):
+                charged.sendto(bytes(1400), socket.MSG_DONTWAIT, ("198.18.1.2", 7475))
+    os.close(process)
+
+
 def test_a_wire_that_has_stalled_does_not_hold_up_the_others(tmp_path):
     """What waits for a device stays charged to its socket. Here that is filled by hand, so speed does not matter."""
     with Mesh(tmp_path, {"a-b": 1, "a-c": 1}) as mesh:
         a, b, c = mesh
         mesh.start()
-        a.host.run("tc qdisc add dev to-b root handle 1: tbf rate 8bit burst 2k limit 1m")
-        a.host.run("tc qdisc add dev to-b parent 1:1 pfifo limit 1000000")
-        a.host.run("ip neighbour replace 198.18.1.2 dev to-b lladdr 02:00:00:00:00:01")
+        stall_the_wire_to_b(a)
         eventually(lambda: int(re.search(r"backlog \S+ (\d+)p", a.host.run("tc -s qdisc show dev to-b"))[1]), "a queue")
         memory = re.findall(r"fd=(\d+)\)\)\s+skmem:\(r\d+,rb\d+,t(\d+)", a.host.run("ss -Huanmp"))
-        number, process = int(max(memory, key=lambda one: int(one[1]))[0]), os.pidfd_open(a.process.pid)
-        with socket.socket(fileno=ctypes.CDLL(None).syscall(PIDFD_GETFD, process, number, 0)) as charged:
-            with pytest.raises(BlockingIOError):
-                for _ in range(100_000):
-                    charged.sendto(bytes(1400), socket.MSG_DONTWAIT, ("198.18.1.2", 7475))
-        os.close(process)
+        fill_with_datagrams_for_b(a, max(memory, key=lambda one: int(one[1]))[0])
         a.host.run(f"ping -c 3 -i 0.1 -w 20 -I {a.address} {c.address}")
+
+
+def test_a_wire_that_has_stalled_costs_no_datagram_on_another_with_the_same_source_ports(tmp_path: Path) -> None:
+    with Mesh(tmp_path, {"a-b": 1, "a-c": 1}) as mesh:
+        a, _, c = mesh
+        for link in mesh.description["links"]:
+            link |= {"capacity_mbps": 10, "source_ports": 2}
+        mesh.start()
+        ping = f"ping -q -c 100 -i 0.01 -s 1000 -w 30 -I {a.address} {c.address}"
+        a.host.run(ping)
+        stall_the_wire_to_b(a)
+        for descriptor in re.findall(r"fd=(\d+)", a.host.run("ss -Huanp")):
+            fill_with_datagrams_for_b(a, descriptor)
+        a.host.run(ping)
+        assert next(one for one in a.status()["neighbors"] if one["name"] == "c")["datagrams_repaired"] < 20
 
 
 def test_a_hub_with_more_links_than_descriptors_keeps_some_for_its_other_work(tmp_path):
