@@ -1,10 +1,13 @@
-# icmp-errors-are-spoofed: an edge's host misses ICMP errors that come by a second ingress
+# icmp-errors-are-spoofed: an edge's host missed ICMP errors that came by a second ingress
 
-**State:** not reached.
-**Known issue:** An edge's own host never gets an ICMP error that a site sends by another ingress than the certified one, so its path MTU discovery fails.
+**State:** fixed.
 
 **How it showed.** A tester showed it on real routers in four runs of four, with a control that passes.
 
-**Cause.** `Egresses::is_spoofed` makes no exception for ICMP errors, as the firewall's check of customers' sources does. The same check causes [nat-answers-are-spoofed](nat-answers-are-spoofed.md).
+**Cause.** The router's check of sources made no exception for ICMP errors, as the firewall's did.
 
-**Test.** [The tester's script](../../tests/finds/hosts/icmp-errors-are-spoofed) is expected to fail.
+**Fix.** That of [nat-answers-are-spoofed](nat-answers-are-spoofed.md): only the firewall checks, with one list of errors.
+
+**Test.** `test_the_host_learns_a_paths_mtu_by_any_ingress` in [test_ways_back.py](../../tests/e2e/test_ways_back.py), which fails before.
+
+**Cost.** As on that page.

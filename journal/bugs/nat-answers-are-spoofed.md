@@ -1,10 +1,18 @@
-# nat-answers-are-spoofed
+# nat-answers-are-spoofed: answers for a translated customer were dropped if they came by a second ingress
 
-**State:** not reached.
-**Known issue:** With source NAT at an edge, answers that come by another ingress than the certified one are dropped as spoofed.
+**State:** fixed.
 
-**How it showed.** A tester showed it on real routers, with a control that passes.
+**How it showed.** A tester showed it on real routers: with source NAT at an edge, none of 10 answers arrived. Without it, all did.
 
-**Cause.** `Egresses::is_spoofed` runs before the kernel undoes the translation.
+**Cause.** The router took every packet to one of the host's addresses for the host's own, before the kernel had undone the translation.
 
-**Test.** [The tester's script](../../tests/finds/hosts/nat-answers-are-spoofed) is expected to fail. It has the steps.
+**Fix.** That check is gone. The router warns the firewall of every packet with another's source, as it did for those to customers, and the firewall drops what then reaches the host. `spoofed` is read from its counter.
+Since the warnings now guard BGP and BFD alone, three gaps in them were closed. A later fragment has no ports, so it got no warning: now it spoils its datagram. A packet too short to be told from others never reaches the host.
+And a warning held 8 bytes of the packet, which for BFD leaves little more than a checksum to guess, so a forger could have had the true sender's packets refused. It now holds 20, with both discriminators.
+
+**Not chosen.** Asking conntrack from the router misses forwarded ports and later fragments. Keeping the check on hosts with no NAT means guessing which those are. Deleting a warning when it is heeded depends on the kernel's version.
+
+**Test.** `test_an_answer_for_a_translated_customer_may_come_by_another_ingress` in [test_ways_back.py](../../tests/e2e/test_ways_back.py), which fails before. The tests after it hold the guard shut.
+
+**Cost.** A spoofed packet takes two writes, counts about a second later, and is no longer reported to its ingress as `undelivered`. A forged fragment keeps the true sender's datagram of that number from the host for a minute.
+So `test_translated_addresses.py` gives each datagram a number of its own, and `test_open_edges.py` waits for the count.

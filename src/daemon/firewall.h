@@ -15,7 +15,9 @@ class Firewall {
 
   // Throws if the kernel refuses, and then the old rules stay. No other program can change them.
   void install(const FirewallPolicy& policy, const Wires::Found& wires);
-  // The same, but it only asks the kernel whether it would take the rules.
+  // How many packets it has kept from the host for their source, as of the last install(). Each is told once.
+  uint64_t take_spoofed() { return std::exchange(new_spoofed_, 0); }
+  // As install(), but it only asks the kernel whether it would take the rules.
   static void try_out(const FirewallPolicy& policy, const Wires::Found& wires);
   // What it must do without here, in words, if anything.
   static std::string shortcoming();
@@ -38,6 +40,8 @@ class Firewall {
   LockedTable table_;
   bool clears_marks_;
   Wires::Names without_carrier_;
+  uint64_t spoofed_in_table_ = 0;
+  uint64_t new_spoofed_ = 0;
 };
 
 }  // namespace tallymesh

@@ -63,6 +63,7 @@ void HostGuard::keep_looking() {
         raise_alarms(seen.doubts);
         asio::post(thread_, [this, names = sessions_()] { in_session_ = names; });
       });
+      asio::post(loop_, [this, packets = firewall_.take_spoofed()] { spoofed_ += packets; });
       firewall_.remove_saved_tables();
       is_failing_ = false;
     } catch (const std::exception& error) {

@@ -22,6 +22,8 @@ class HostGuard {
 
   void reconfigure(const DaemonConfig& config);
   bool is_own(const wire::Address& address) const { return own_.find(address).has_value(); }
+  // Packets that the firewall has kept from the host for their source. Each is told once, about a second late.
+  uint64_t take_spoofed() { return std::exchange(spoofed_, 0); }
   // One for each neighbour whose wire the operator has yet to name.
   void add_faults(std::vector<UnderlayFault>& faults) const;
 
@@ -46,6 +48,7 @@ class HostGuard {
   Wires wires_;
   Firewall firewall_{policy_.tun, device_};
   bool is_failing_ = false;
+  uint64_t spoofed_ = 0;
   Addresses own_;
   Wires::Doubts doubts_;
   asio::thread_pool thread_{1};

@@ -10,13 +10,19 @@ LockedTable::LockedTable(const std::string& name, const std::string& purpose)
       purpose_(purpose + ", which needs CAP_NET_ADMIN and nftables"),
       owner_(open_nftables(purpose_)) {}
 
-void LockedTable::set(const std::string& contents) {
-  if (contents == contents_) return;
+bool LockedTable::set(const std::string& contents) {
+  if (contents == contents_) return false;
   std::vector<NftMessage> messages;
   if (!contents.empty()) messages = compile_table(contents, purpose_);
   if (!contents_.empty()) messages.insert(messages.begin(), NftMessage{NFT_MSG_DELTABLE});
   change(messages);
   contents_ = contents;
+  return true;
+}
+
+uint64_t LockedTable::packets_counted_in(const std::string& chain) const {
+  const std::lock_guard lock(mutex_);
+  return read_packet_count(owner_, name_, chain, purpose_);
 }
 
 std::vector<Buffer> LockedTable::keys(const std::string& set) const {

@@ -19,7 +19,11 @@ class LockedTable {
   LockedTable(const std::string& name, const std::string& purpose);
 
   // Its sets and chains, or nothing if there is to be no such table. They replace the old ones at once, or not at all.
-  void set(const std::string& contents);
+  // False if they are those that it has.
+  bool set(const std::string& contents);
+
+  // By the rules of that chain, since the table was last replaced.
+  uint64_t packets_counted_in(const std::string& chain) const;
 
   // The elements of a set, each as the kernel has it.
   std::vector<Buffer> keys(const std::string& set) const;

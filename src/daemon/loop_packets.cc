@@ -28,6 +28,7 @@ Instant Daemon::Loop::turn() {
   if (tun_ && is_tun_empty_) tables_->on_tun_emptied();
   if (store_->is_overdue(now_)) on_store_failed("the disk does not answer");
   edge_drops_.tell_ingresses([&](RouterId ingress, uint32_t packets) { router_->on_undelivered(ingress, packets); });
+  if (guard_) router_->on_spoofed(guard_->take_spoofed());
   wrapper_.before_poll(daemon_);
   router_->poll(now_);
   report_sealed();

@@ -185,6 +185,20 @@ std::vector<Buffer> read_keys(const Descriptor& socket, const std::string& table
   return keys;
 }
 
+uint64_t read_packet_count(const Descriptor& socket, const std::string& table, const std::string& chain,
+                           const std::string& what) {
+  const NftMessage question{.type = NFT_MSG_GETRULE, .attributes = nft_name(NFTA_RULE_CHAIN, chain)};
+  uint64_t packets = 0;
+  for (const NftMessage& rule : list_in(socket, table, question, {NFTA_RULE_EXPRESSIONS}, what)) {
+    for (const Bytes step : values_of(value_of(rule.attributes, NFTA_RULE_EXPRESSIONS), NFTA_LIST_ELEM)) {
+      if (name_in(step, NFTA_EXPR_NAME) != "counter") continue;
+      const Bytes count = value_of(value_of(step, NFTA_EXPR_DATA), NFTA_COUNTER_PACKETS);
+      if (count.size() == sizeof packets) packets += be64toh(load<uint64_t>(count.data()));
+    }
+  }
+  return packets;
+}
+
 // The library gives its messages only to the kernel. So it makes a draft there, which goes with its socket. Each
 // hook of that begins by accepting all: nft could not load a ruleset that was saved beside a dormant, locked table.
 std::vector<NftMessage> compile_table(const std::string& contents, const std::string& what) {

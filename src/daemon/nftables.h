@@ -41,6 +41,10 @@ void remove_table(const std::string& table, const std::string& what);
 std::vector<Buffer> read_keys(const Descriptor& socket, const std::string& table, const std::string& set,
                               const std::string& what);
 
+// The sum of the counters in a chain's rules. 0 if there is no such chain.
+uint64_t read_packet_count(const Descriptor& socket, const std::string& table, const std::string& chain,
+                           const std::string& what);
+
 // The messages that make a locked table with these sets and chains, which are written as between its braces. The
 // kernel has accepted them. The library reads all the host's chains first, and again if any changes meanwhile.
 std::vector<NftMessage> compile_table(const std::string& contents, const std::string& what);

@@ -27,10 +27,10 @@ class EgressesTest : public testing::Test {
     return found ? number(*found) : kNone;
   }
 
-  bool is_spoofed(int ingress, const std::string& source, const std::string& destination = "10.0.0.1") {
+  bool is_spoofed(int ingress, const std::string& source) {
     Buffer packet = {0x45, 0, 0, 20, 0, 0, 0, 0, 255, 17, 0, 0};
-    for (const wire::Address& one : {address(source), address(destination)}) append(packet, Bytes(one).last(4));
-    return egresses.is_spoofed(packet, wire::router_id(ingress));
+    for (const wire::Address& one : {address(source), address("10.0.0.1")}) append(packet, Bytes(one).last(4));
+    return egresses.has_anothers_source(packet, wire::router_id(ingress));
   }
 
   static constexpr int kNone = -1;
@@ -69,7 +69,6 @@ TEST_F(EgressesTest, OnlyTheOwnersOfAnAddressSpeakFromItToTheHostItself) {
   EXPECT_TRUE(is_spoofed(3, "10.1.0.1"));
   EXPECT_FALSE(is_spoofed(2, "10.9.0.1"));
   EXPECT_FALSE(is_spoofed(1, "203.0.113.1"));
-  EXPECT_FALSE(is_spoofed(3, "10.1.0.1", "10.0.0.2")) << "a customer's";
   distances[1] = routing::kBarred;
   EXPECT_FALSE(is_spoofed(2, "10.1.0.1")) << "it has inherited the address";
   EXPECT_TRUE(is_spoofed(3, "10.1.0.1"));

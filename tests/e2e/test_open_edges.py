@@ -5,6 +5,7 @@ import yaml
 from known_bug import known_bug
 from namespaces import Host, eventually, needs_root
 from plain_mesh import Anycast, Mesh
+from test_egress_host import tally
 
 pytestmark = needs_root
 
@@ -110,9 +111,10 @@ def test_no_router_speaks_to_a_host_from_the_address_of_another(tmp_path, device
         mesh.start()
         c.host.run(f"ip address add {b.address} dev lo")
         eventually(lambda: answers(c.host, c.address, a.address), "a to answer")
+        heard = tally(a.host, "input", f"ip saddr {b.address}")
         answers(c.host, b.address, a.address)
-        refused = a.status()["counters"]["drops"]["spoofed"]
-    assert refused > 0
+        eventually(lambda: a.status()["counters"]["drops"]["spoofed"] > 0, "a to count them")
+        assert heard() == 0
 
 
 def test_a_relay_sends_no_neighbour_the_large_datagrams_of_an_old_image(tmp_path):

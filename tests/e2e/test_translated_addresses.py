@@ -1,4 +1,5 @@
 """The host of a turns a service address into its own. c sends to it in the name of b."""
+import itertools
 import socket
 import struct
 from collections.abc import Iterator
@@ -9,6 +10,7 @@ from plain_mesh import Mesh
 from test_egress_host import checksum, customer_of, ip, ping, send_through, tally, udp
 
 pytestmark = needs_root
+DATAGRAMS = itertools.count(1)  # a forged fragment spoils its number for a minute
 FAMILIES = pytest.mark.parametrize(
     "of_b, service", [("10.2.0.1", "10.1.0.100"), ("2001:db8:2::1", "2001:db8:1::100")], ids=["ipv4", "ipv6"]
 )
@@ -25,13 +27,13 @@ def mesh(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Mesh]:
         yield mesh
 
 
-def fragments_of(packet: bytes, source: str, destination: str) -> Iterator[bytes]:
+def fragments_of(packet: bytes, source: str, destination: str, number: int = 1) -> Iterator[bytes]:
     body = packet[40 if ":" in source else 20:]
     for offset, more, part in ((0, 1, body[:8]), (8, 0, body[8:])):
         if ":" in source:
-            yield ip(source, destination, 44, struct.pack("!BxHI", socket.IPPROTO_UDP, offset | more, 1) + part)
+            yield ip(source, destination, 44, struct.pack("!BxHI", socket.IPPROTO_UDP, offset | more, number) + part)
         else:
-            start = struct.pack("!BBHHH", 0x45, 0, 20 + len(part), 1, more << 13 | offset // 8) + packet[8:10]
+            start = struct.pack("!BBHHH", 0x45, 0, 20 + len(part), number, more << 13 | offset // 8) + packet[8:10]
             yield start + checksum(start + packet[12:20]) + packet[12:20] + part
 
 
@@ -42,13 +44,13 @@ def test_the_host_hears_a_certified_address_only_from_its_own_router(
 ) -> None:
     a, b, c = mesh
     packet = (ping if kind == "ping" else udp)(of_b, service)
-    pieces = list(fragments_of(packet, of_b, service)) if "fragments" in kind else [packet]
     heard = tally(a.host, "input", f"ct status dnat {'ip6' if ':' in of_b else 'ip'} saddr {of_b}")
     for ingress in (c, b):
         assert heard() == 0
+        pieces = list(fragments_of(packet, of_b, service, next(DATAGRAMS))) if "fragments" in kind else [packet]
         for piece in pieces[::-1] if "reversed" in kind else pieces:
             send_through(a, ingress, piece)
-        a.host.run("while nft list ruleset | grep -A5 'set warned' | grep -q expires; do sleep 0.1; done")
+        a.host.run("while nft list ruleset | grep -EA5 'set warned(_short)?[46]' | grep -q expires; do sleep 0.1; done")
     assert heard() > 0
 
 

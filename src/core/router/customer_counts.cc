@@ -25,6 +25,8 @@ void Router::on_undelivered(RouterId ingress, uint32_t packets) {
   parts_->auditor.egress.on_undelivered(ingress, packets);
 }
 
+void Router::on_spoofed(uint64_t packets) { parts_->counters.count(Drop::kSpoofed, packets); }
+
 std::optional<std::string> Router::customer_of(const wire::Address& source) const {
   const auto owner = parts_->customers.owner_of(source);
   return owner ? std::optional(parts_->customers.name_of(*owner)) : std::nullopt;

@@ -1,0 +1,170 @@
+"""The guard of a judges what comes from the mesh as a's host will: after translation, and by any policy rule."""
+import os
+import socket
+import struct
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+from known_bug import known_bug
+from namespaces import Host, eventually, needs_root
+from plain_mesh import Mesh, Router
+from test_egress_host import customer_of, ip, send_through, tally, too_big, udp
+from test_translated_addresses import fragments_of
+
+pytestmark = needs_root
+FAMILIES = pytest.mark.parametrize("version", [4, 6])
+RULES = ["fwmark 7", "ipproto udp dport 3784", "uidrange 1000-1000"]
+BEYOND_B = {4: "203.0.113.9", 6: "3fff::9"}  # certified to b, but in none of a's `routes`
+
+
+@pytest.fixture
+def mesh(tmp_path: Path) -> Iterator[Mesh]:
+    with Mesh(tmp_path, {"a-b": 1, "a-c": 1}) as mesh:
+        mesh["b"].prefixes.extend(["203.0.113.0/24", "3fff::/32"])
+        for address in BEYOND_B.values():
+            mesh["b"].host.run(f"ip address add {address} dev lo")
+        mesh["a"].host.run("sysctl -qw net.ipv4.ip_forward=1 net.ipv4.conf.{all,default}.rp_filter=0")
+        mesh.start()
+        yield mesh
+
+
+def address_of(router: Router, version: int) -> str:
+    return router.address if version == 4 else router.address6
+
+
+def udp_socket(host: Host, address: str, port: int = 0) -> socket.socket:
+    one = host.socket(socket.AF_INET6 if ":" in address else socket.AF_INET, socket.SOCK_DGRAM)
+    one.bind((address, port))
+    one.settimeout(10)
+    return one
+
+
+def reach_by_rule(a: Router, version: int, rule: str) -> socket.socket:
+    a.host.run(f"ip -{version} route add {BEYOND_B[version]} dev tally0 table 100")
+    a.host.run(f"ip -{version} rule add pref 100 {rule} lookup 100")
+    client = udp_socket(a.host, address_of(a, version))
+    client.setsockopt(socket.SOL_SOCKET, socket.SO_MARK, 7)
+    os.fchown(client.fileno(), 1000, 1000)
+    return client
+
+
+def question_that_arrives(client: socket.socket, server: socket.socket) -> tuple[str, int]:
+    """The first may come before the router has heard of the rule."""
+    def arrives() -> tuple[str, int] | None:
+        client.sendto(b"question", server.getsockname())
+        try:
+            return server.recvfrom(100, socket.MSG_DONTWAIT)[1]
+        except BlockingIOError:
+            return None
+
+    server.settimeout(None)
+    return eventually(arrives, "the question")
+
+
+@FAMILIES
+@pytest.mark.parametrize("rule", RULES)
+def test_a_host_that_reaches_the_mesh_by_a_rule_hears_the_answers(mesh: Mesh, version: int, rule: str) -> None:
+    with reach_by_rule(mesh["a"], version, rule) as client, udp_socket(mesh["b"].host, BEYOND_B[version], 3784) as far:
+        asker = question_that_arrives(client, far)
+        for size in (10, 4000):
+            far.sendto(bytes(size), asker)
+            assert len(client.recv(5000)) == size
+
+
+@known_bug("rule-hides-a-listener")
+def test_it_hears_a_question_that_it_would_answer_by_a_rule(mesh: Mesh) -> None:
+    a, b, _ = mesh
+    heard = tally(a.host, "input", f"ip saddr {BEYOND_B[4]}")
+    with reach_by_rule(a, 4, "fwmark 7") as listener:
+        send_through(a, b, udp(BEYOND_B[4], a.address, ports=(3784, listener.getsockname()[1])))
+    assert heard() > 0
+
+
+@FAMILIES
+def test_it_hears_nothing_else_from_there_and_no_more_once_the_flow_has_left_the_mesh(mesh: Mesh, version: int) -> None:
+    a, b, _ = mesh
+    there, here = BEYOND_B[version], address_of(a, version)
+    heard = tally(a.host, "input", f"{'ip' if version == 4 else 'ip6'} saddr {there}")
+    with reach_by_rule(a, version, "fwmark 7") as client, udp_socket(b.host, there, 3784) as far:
+        port = question_that_arrives(client, far)[1]
+        send_through(a, b, udp(there, here, ports=(3784, port + 1)))
+        assert heard() == 0
+        customer_of(mesh, a, "10.1.7")
+        a.host.run(f"ip -{version} route replace {there} dev c10.1.7 table 100")
+        client.sendto(b"question", (there, 3784))
+        send_through(a, b, udp(there, here, ports=(3784, port)))
+        assert heard() == 0
+
+
+@pytest.mark.parametrize("size", [10, 4000])
+def test_an_answer_for_a_translated_customer_may_come_by_another_ingress(mesh: Mesh, size: int) -> None:
+    a, b, c = mesh
+    customer = customer_of(mesh, a, "10.1.7")
+    chain = f"type nat hook postrouting priority srcnat; oifname tally0 snat to {a.address};"
+    a.host.run(f"nft 'table ip own {{ chain c {{ {chain} }}; }}'")
+    c.host.run("ip address add 10.2.7.2 dev lo")  # in b's prefix
+    a.host.run(f"ip route add 10.2.7.0/24 via {c.address} dev tally0 onlink")
+    with udp_socket(customer, "10.1.7.2") as client, udp_socket(c.host, "10.2.7.2", 53) as server:
+        asker = question_that_arrives(client, server)
+        assert asker[0] == a.address
+        server.sendto(bytes(size), asker)
+        assert len(client.recv(5000)) == size
+
+
+@FAMILIES
+def test_the_host_learns_a_paths_mtu_by_any_ingress(mesh: Mesh, version: int) -> None:
+    a, b, c = mesh
+    here, there = address_of(a, version), address_of(b, version)
+    with udp_socket(a.host, here, 49152) as client:
+        client.connect((there, 4784))
+        send_through(a, c, too_big(there, here, quoted=udp(here, there)))
+    assert "mtu 1280" in a.host.run(f"ip route get {there} from {here}")
+
+
+@FAMILIES
+@pytest.mark.parametrize("kind", ["whole", "long", "headless", "first fragment", "later fragment"])
+def test_no_part_of_a_datagram_reaches_the_host_in_anothers_name(mesh: Mesh, version: int, kind: str) -> None:
+    a, b, c = mesh
+    here, there = address_of(a, version), address_of(b, version)
+    first, later = fragments_of(udp(there, here), there, here)
+    forged, honest = {
+        "whole": (udp(there, here), None),
+        "long": (udp(there, here, bytes(100)), None),
+        "headless": (ip(there, here, socket.IPPROTO_GRE, bytes(4)), None),
+        "first fragment": (first, later),
+        "later fragment": (later, first),
+    }[kind]
+    whole = "meta l4proto { udp, gre }" + ("" if version == 4 else " exthdr frag missing")
+    heard = tally(a.host, "input", f"iifname tally0 {whole}")
+    with udp_socket(a.host, here, 4784) as listener:
+        send_through(a, c, forged)
+        if honest:
+            send_through(a, b, honest)
+        listener.settimeout(None)
+        with pytest.raises(BlockingIOError):
+            listener.recv(200, socket.MSG_DONTWAIT)
+    assert heard() == 0
+    eventually(lambda: a.status()["counters"]["drops"]["spoofed"] > 0, "a to count them")
+
+
+@FAMILIES
+def test_a_forgery_with_the_same_ports_and_checksum_does_not_shut_the_true_sender_out(mesh: Mesh, version: int) -> None:
+    a, b, c = mesh
+    here, there = address_of(a, version), address_of(b, version)
+    heard = tally(a.host, "input", "udp dport 4784")
+    send_through(a, c, udp(there, here, struct.pack("!III12x", 0, 1, 2)))
+    send_through(a, b, udp(there, here, struct.pack("!III12x", 0, 2, 1)))
+    assert heard() >= 190  # a few of the 200 that send_through counts may be late pings
+
+
+@FAMILIES
+def test_a_ruleset_that_is_saved_amid_flows_and_warnings_loads(mesh: Mesh, version: int, tmp_path: Path) -> None:
+    a, b, c = mesh
+    here, there = address_of(a, version), address_of(b, version)
+    with reach_by_rule(a, version, "fwmark 7") as client, udp_socket(b.host, BEYOND_B[version], 3784) as far:
+        far.sendto(b"answer", question_that_arrives(client, far))
+        client.recv(100)
+    for packet in (*fragments_of(udp(there, here), there, here), udp(there, here, b"\xff" * 40)):
+        send_through(a, c, packet)
+    a.host.run(f"nft list ruleset > {tmp_path}/saved && unshare --net nft -f {tmp_path}/saved && nft -j list ruleset")
