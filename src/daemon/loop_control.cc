@@ -144,7 +144,9 @@ pb::CustomerCounts Daemon::Loop::take_customer_counts() {
   pb::CustomerCounts counts = router_->take_customer_counts();
   if (!tun_) return counts;
   const uint64_t undelivered = tun_->write_errors() + router_->counters().drops().at("spoofed");
-  edge_drops_.move_into(counts, {tun_->overflows(), undelivered}, std::bind_front(&Router::customer_of, &*router_));
+  edge_drops_.move_into(counts, {tun_->overflows(), undelivered}, [this](const wire::Address& source) {
+    return router_->customer_of(source, kernel_routes_.longest_route_to(source));
+  });
   return counts;
 }
 

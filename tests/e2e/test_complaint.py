@@ -3,7 +3,6 @@ import json
 import socket
 import subprocess
 from collections.abc import Callable
-from contextlib import nullcontext
 from pathlib import Path
 
 import pytest
@@ -179,8 +178,25 @@ def test_an_egress_lays_no_drop_to_its_customer_whose_prefix_covers_the_sender(t
         both = f"--socket={z.folder / 'control.sock'}"
         eventually(lambda: figures(a, "acme")["undelivered"] == 50, "the egress's report")
         told = figures(a, "acme", both)["undelivered"], figures(z, "upstream")["lost"]
-        with nullcontext() if prefix == "0.0.0.0/0" else known_bug("egress-blames-its-upstream"):
-            assert told == (50, 0)
+        assert told == (50, 0)
+
+
+@pytest.mark.parametrize("prefix, named", [("203.0.113.0/25", 50), ("203.0.0.0/8", 0)])
+def test_of_a_source_that_is_certified_to_nobody_it_goes_by_its_hosts_route(tmp_path: Path, prefix: str, named: int) -> None:
+    with Mesh(tmp_path, {"a-z": 1, "z-n": 1}, dead_time_ms=2000) as mesh:
+        a, z, _ = mesh
+        mesh.entry("z")["settings"] = {"customers": {"acme": [prefix]}}
+        mesh.start()
+        a.host.run(f"ip address add 203.0.113.9 dev lo; ip route add 198.18.2.2 via {z.address}")
+        z.host.run(f"ip route add 203.0.113.0/24 via {a.address}")
+        eventually(lambda: a.egress_for("198.18.2.2") == "z" and z.egress_for("203.0.113.9") == "a", "the routes")
+        with a.host.socket(socket.AF_INET, socket.SOCK_DGRAM) as out:
+            out.bind(("203.0.113.9", 0))
+            for _ in range(50):
+                out.sendto(b"to a neighbour's end of a wire, which the egress refuses", ("198.18.2.2", 9))
+        eventually(lambda: z.status()["process"]["kernel_drops"]["unfit_for_host"] == 50, "the drops")
+        answer = figures(z, "acme")
+        assert (answer["lost"], answer["undelivered"]) == (named, 50 - named)
 
 
 def test_what_a_host_says_to_its_own_link_is_no_customers_loss(tmp_path: Path) -> None:

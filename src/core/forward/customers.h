@@ -25,16 +25,16 @@ class Customers {
     for (const auto& customer : customers) {
       const auto [entry, is_new] = by_name.try_emplace(customer.name, static_cast<CustomerId>(names_.size()));
       if (is_new) names_.push_back(customer.name);
-      for (const wire::Prefix& prefix : customer.prefixes) by_prefix_.insert(prefix, {entry->second});
+      for (const wire::Prefix& prefix : customer.prefixes) by_prefix_.insert(prefix, {entry->second, prefix.length});
     }
   }
 
   void expect(const wire::Address& source) const { by_prefix_.expect(source); }
-  // Of a packet that has entered elsewhere; empty if no customer has that source. A default prefix means "whatever else
-  // enters here", so it names nobody.
-  std::optional<CustomerId> owner_of(const wire::Address& source) const {
+  // Of a packet that has entered elsewhere, from a `site` that is so long a prefix. Only a customer's prefix that lies
+  // within the site can have been written for it. A wider one, or a default one, may mean "whatever else enters here".
+  std::optional<CustomerId> owner_of(const wire::Address& source, uint8_t site) const {
     const Entry* entry = entry_of(source, /*with_default=*/false);
-    return entry == &other_ ? std::nullopt : std::optional(entry->customer);
+    return entry == &other_ || entry->length < site ? std::nullopt : std::optional(entry->customer);
   }
   // Counts one packet, and says whose it is.
   CustomerId count(const wire::Address& source) {
@@ -54,6 +54,7 @@ class Customers {
   // The count is small, and lies in the line that the lookup has just read, so a packet touches no other memory for it.
   struct Entry {
     CustomerId customer{};
+    uint8_t length = 0;
     mutable uint16_t packets = 0;
   };
 

@@ -88,6 +88,15 @@ class PrefixTable {
     return found;
   }
 
+  // The length of the longest prefix that holds the address, other than a default one.
+  std::optional<uint8_t> longest_match(const Address& address) const {
+    for (const uint8_t length : lengths_) {
+      if (length <= (is_ipv4(address) ? 96 : 0)) break;
+      if (entries_.contains(Prefix::covering(address, length))) return length;
+    }
+    return std::nullopt;
+  }
+
   // See base/prefetch.h. Only for the longest prefixes, as a search may end at any length.
   void expect(const Address& address) const {
     for (size_t at = 0; at < std::min<size_t>(lengths_.size(), 2); ++at)
