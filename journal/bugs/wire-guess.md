@@ -1,7 +1,6 @@
 # wire-guess: when a wire lost its address, the firewall took the customers' device for it
 
-**State:** partly fixed; the rest was not reached.
-**Known issue:** Unless `underlay_devices` names the wires, customers behind proxy ARP whose subnet surrounds a wire's get nothing from the mesh until that wire has first had its address.
+**State:** fixed.
 
 **How it showed.** Found by a tester. The customers' subnet surrounded a wire's. The wire went down and lost its address, and the customers got nothing more from the mesh, by any link.
 
@@ -22,7 +21,7 @@ A wire on which it has once answered stays guarded while it is silent.
 With customers on such a device, the wire deleted, and the link going on through a gateway, the customers got 0 of 200, where they get all. That is the first bug again, so it was not kept. Nothing was tried for a wire that has never had its address: no session exists then, to tell by.
 
 **Test.** `test_nor_does_it_when_the_wire_loses_its_address_or_after_a_restart_then` in tests/e2e/test_guessed_wires.py. `test_nor_does_it_when_the_wire_has_yet_to_get_its_address` and `test_a_wire_that_moves...[on]` fail without the second fix, and now wait for the firewall's next look.
-`test_a_wire_that_moves...[off]` fails with the programs of a01601c2. `test_proxy_arp_does_not_pass_for_a_wire_that_has_never_had_its_address` is the expected failure.
+`test_a_wire_that_moves...[off]` fails with the programs of a01601c2. `test_proxy_arp_does_not_pass_for_a_wire_that_has_never_had_its_address` was the expected failure.
 
 **Cost.** A file, `wires`, in the state folder. A wire that moves to a wider subnet is open until its session has lasted some 7 s (12 s at the longest `dead_time_ms`); the other correction takes up to a second. A wire whose neighbour has never answered is open until it does.
 
@@ -31,3 +30,9 @@ Another found that the second fix brings the first case back if the customers' g
 A third tester watched that case for 20 s, through reloads, with the wire deleted, and across a pause of 12 s: the customers' device was never taken. A wire that moved under a running router was guarded after 5.8 s.
 
 The guard for wires in doubt had [a second reader](../locked-firewall.md#a-second-reader) too.
+
+## The rest
+
+**Fix.** That of [late-wire-shuts-the-uplink](late-wire-shuts-the-uplink.md#the-rest), with its cost. The customers' device does not hold the link's own address, so an answer to ARP there counts only once the link has been up.
+
+**Test.** `test_proxy_arp_does_not_pass_for_a_wire_that_has_never_had_its_address` now passes.

@@ -21,6 +21,9 @@ class HostGuard {
   HostGuard(asio::io_context& loop, const DaemonConfig& config, unsigned device, Alarm alarm, Sessions sessions);
 
   void reconfigure(const DaemonConfig& config);
+  // If its wire is still a guess, the firewall must now take that in. Until it has, nothing may be given to the host.
+  void on_link_up(const std::string& neighbor);
+  bool is_behind() const { return unguarded_links_ > 0; }  // for any thread
   bool is_own(const wire::Address& address) const { return own_.find(address).has_value(); }
   // Packets that the firewall has kept from the host for their source. Each is told once, about a second late.
   uint64_t take_spoofed() { return std::exchange(spoofed_, 0); }
@@ -33,10 +36,12 @@ class HostGuard {
   struct Seen {
     Addresses own;
     Wires::Doubts doubts;
+    Wires::Names awaited;
   };
 
   Seen look();
   void raise_alarms(const Wires::Doubts& doubts);
+  void look_and_tell();
   void keep_looking();
 
   asio::io_context& loop_;
@@ -51,6 +56,8 @@ class HostGuard {
   uint64_t spoofed_ = 0;
   Addresses own_;
   Wires::Doubts doubts_;
+  Wires::Names awaited_;
+  std::atomic<int> unguarded_links_ = 0;
   asio::thread_pool thread_{1};
 };
 

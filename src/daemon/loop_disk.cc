@@ -31,6 +31,7 @@ void Daemon::Loop::reply_when_stored(const ControlServer::Reply& reply) {
 
 void Daemon::Loop::log(const pb::Event& event) {
   config_.batch > 0us ? events_->gather(event) : events_->record(event);
+  if (guard_ && event.event() == "link_up") guard_->on_link_up(event.routers(1));
   wrapper_.on_event(event);
 }
 

@@ -262,8 +262,8 @@ void Daemon::Loop::deliver_guarded(Bytes packet, RouterId ingress, absl::Functio
 // device that the firewall must leave open for customers.
 void Daemon::Loop::give_to_host(Bytes packet, RouterId ingress, bool has_anothers_source) {
   const auto header = wire::IpHeader::parse(packet);
-  const bool is_unfit =
-      !header || is_link_local(header->source) || neighbors_.has(header->destination) || Firewall::is_warning(packet);
+  const bool is_unfit = !header || is_link_local(header->source) || neighbors_.has(header->destination) ||
+                        Firewall::is_warning(packet) || guard_->is_behind();
   unfit_for_host_ += is_unfit;
   is_unfit || egress_drop_.drops(header->flow) ? edge_drops_.on_undelivered(packet, ingress)
                                                : tun_->write(packet, has_anothers_source);

@@ -15,9 +15,10 @@ namespace {
 
 bool fits_a_rule(unsigned char c) { return std::isgraph(c) && c != '"' && c != '\\' && c != '*'; }
 
-bool lacks_address_for(const FirewallPolicy& policy, const std::string& neighbor) {
+// Unspecified if the kernel chooses.
+wire::Address own_end_of(const FirewallPolicy& policy, const std::string& neighbor) {
   const auto source = policy.sources.find(neighbor);
-  return is_foreign_address(source == policy.sources.end() ? policy.listen.address : source->second);
+  return source == policy.sources.end() ? policy.listen.address : source->second;
 }
 
 }  // namespace
@@ -68,12 +69,29 @@ std::string Wires::doubt_about(const wire::Address& neighbor, const Way& way, co
   return "";
 }
 
+bool Wires::holds_both_ends(const Way& way, const wire::Address& own, const std::vector<Interface>& interfaces) {
+  return std::ranges::any_of(
+      interfaces, [&](const Interface& one) { return one.address == own && way.devices.contains(one.device); });
+}
+
+// While a wire lacks its address, the way to its neighbour falls to the default route, which may be the customers'.
+void Wires::guard_route_to(const std::string& neighbor, const FirewallPolicy& policy, bool has_session,
+                           Found& found) const {
+  if (!has_session && is_foreign_address(own_end_of(policy, neighbor))) return;
+  if (!met_.contains(neighbor)) return void(found.awaited.insert(neighbor));
+  found.devices.insert(device_name(device_of_link(policy, neighbor)));
+  for (const unsigned other :
+       all_devices_towards(policy.neighbors.at(neighbor).address, source_of_link(policy, neighbor)))
+    found.devices.insert(device_name(other));
+}
+
 Wires::Found Wires::look(const FirewallPolicy& policy, const std::vector<Interface>& interfaces,
                          const Names& in_session) {
   Found found;
   for (const std::string& device : policy.underlay_devices.value_or(std::vector<std::string>()))
     found.devices.insert(main_name_of(device));
   if (!saved_) saved_ = ways_ = read_ways(policy.ways_file);
+  met_.insert(in_session.begin(), in_session.end());
   const Resolutions resolutions;
   auto moved_before = std::exchange(moved_for_, {});
   Ways ways;
@@ -90,21 +108,20 @@ Wires::Found Wires::look(const FirewallPolicy& policy, const std::vector<Interfa
       // The first look proves nothing, and each has the sessions as they were a pause ago.
       if (moved_for_[name] <= policy.longest_silence + 2 * kPause) way = known;
     }
-    if (!way.devices.empty()) ways[address] = way;
+    const bool is_known =
+        std::ranges::any_of(way.devices, [&](const auto& one) { return known.devices.contains(one.first); });
+    const bool is_guess =
+        !is_known && !met_.contains(name) && !holds_both_ends(way, own_end_of(policy, name), interfaces);
+    if (!way.devices.empty() && !is_guess) ways[address] = way;
     if (policy.underlay_devices) continue;
     for (const auto& [device, has_answered] : way.devices) {
-      if (has_answered || resolutions.of(device, address).value_or(true)) found.devices.insert(device);
+      if (!has_answered && !resolutions.of(device, address).value_or(true)) continue;
+      is_guess ? found.awaited.insert(name) : found.devices.insert(device);
     }
     std::string routed_by = device_name(device_of_link(policy, name));
     if (routed_by == policy.tun) routed_by.clear();
     if (const std::string doubt = doubt_about(address, way, routed_by, interfaces); !doubt.empty()) {
-      // Until a wire has its address, the way to its neighbour falls to the default route, which may be the customers'.
-      const bool is_yet_to_come = !in_session.contains(name) && lacks_address_for(policy, name);
-      if (!routed_by.empty() && !is_yet_to_come) {
-        found.devices.insert(routed_by);
-        for (const unsigned other : all_devices_towards(address, source_of_link(policy, name)))
-          found.devices.insert(device_name(other));
-      }
+      if (!routed_by.empty()) guard_route_to(name, policy, in_session.contains(name), found);
       found.doubts[name] = fmt::format(
           "{} is {}. So its wire is not known, and nothing from the mesh may leave by a device that may carry that "
           "link. "

@@ -4,6 +4,9 @@
 // subnet that is left may be the customers'. A gateway there may answer ARP in the neighbour's name, so only a session
 // that lasts tells the two apart. Where there is neither a subnet nor ARP to go by, the operator must say. Until
 // then, the device by which the link's datagrams leave counts as a wire too, even if that cuts customers off.
+//
+// A wire that has yet to get its address looks like a neighbour beyond the customers' device. So a device that does not
+// hold both ends of a link is taken for its wire only once the link has been up: until then nothing needs the guard.
 #pragma once
 
 #include "base/limits.h"
@@ -67,6 +70,7 @@ class Wires {
     Names devices;
     std::set<unsigned> indexes;  // of those that are there, or were renamed
     Doubts doubts;
+    Names awaited;  // the neighbours for which more would be guarded, once they have a session
   };
 
   // `in_session` are the neighbours that had a session after the last call. Throws std::system_error.
@@ -87,10 +91,13 @@ class Wires {
                     const Resolutions& resolutions);
   static std::string doubt_about(const wire::Address& neighbor, const Way& way, const std::string& routed_by,
                                  const std::vector<Interface>& interfaces);
+  static bool holds_both_ends(const Way& way, const wire::Address& own, const std::vector<Interface>& interfaces);
+  void guard_route_to(const std::string& neighbor, const FirewallPolicy& policy, bool has_session, Found& found) const;
   void find_indexes(Found& found);
   static Ways read_ways(const std::filesystem::path& file);
 
   Ways ways_;
+  Names met_;                                // the neighbours that have had a session
   std::map<std::string, unsigned> indexes_;  // of the device that last had each wire's name
   std::optional<Ways> saved_;
   std::map<std::string, Duration> moved_for_;  // by neighbour: how long it has had a session on a wider subnet

@@ -210,5 +210,4 @@ def test_proxy_arp_does_not_pass_for_a_wire_that_has_never_had_its_address(tmp_p
         mesh.keygen()
         a.start()
         rules = a.host.run("nft list ruleset")
-    with known_bug("wire-guess"):
-        assert "c10.1.7" not in rules
+    assert "c10.1.7" not in rules

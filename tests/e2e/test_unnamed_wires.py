@@ -3,7 +3,6 @@ from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
-from known_bug import known_bug
 from namespaces import eventually, needs_root
 from plain_mesh import BIN, Mesh, Router
 from test_egress_host import customer_of, send_through, settle, tally, udp
@@ -141,8 +140,27 @@ def test_a_wire_that_has_yet_to_get_its_address_does_not_shut_the_default_route(
 
 def test_nor_does_it_if_its_link_leaves_from_an_address_on_lo(tmp_path: Path) -> None:
     count = delivered_beside_a_late_wire(tmp_path, [], "ip address add 198.18.2.1 dev lo")
-    with known_bug("late-wire-shuts-the-uplink"):
-        assert count > 0
+    assert count > 0
+
+
+def test_nor_if_the_neighbour_is_heard_meanwhile_and_the_wire_is_guarded_once_it_has_its_address(tmp_path: Path) -> None:
+    with Mesh(tmp_path, {"a-c": 1, "a-b": 1}) as mesh:
+        a, c, b = mesh
+        customer_of(mesh, a, "10.1.7")
+        a.host.run("ip address flush to-b; ip address add 198.18.2.1 dev lo; ip route add default via 10.1.7.2")
+        a.host.run("sysctl -qw net.ipv4.ip_forward=1 net.ipv4.conf.{all,to-b}.rp_filter=0")
+        heard = tally(a.host, "input", "iifname to-b udp dport 7475")
+        mesh.keygen()
+        for router in mesh:
+            router.start()
+        eventually(lambda: heard() > 3, "b's greetings")
+        c.host.run(f"ping -c 1 -i 0.1 -w 30 -I {c.address} 10.1.7.2")
+        assert "c10.1.7" not in a.host.run("nft list ruleset")
+        a.host.run("ip address add 198.18.2.3/24 dev to-b; ip route add 192.0.2.0/24 via 198.18.2.2")
+        settle(a, b)
+        count = tally(a.host, "postrouting", "udp dport 4784")
+        send_through(a, c, udp(c.address, "192.0.2.9"))
+        assert count() == 0 and "c10.1.7" not in a.host.run("nft list ruleset")
 
 
 def test_a_link_that_comes_up_without_its_address_is_guarded(pair: Mesh) -> None:
