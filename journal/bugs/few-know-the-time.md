@@ -6,7 +6,7 @@
 **How it showed.** It was known when [the vote](../knowing-the-time.md) was designed.
 
 **Fix.** The argument below needs guessers that may be right. A router whose clock shows a time over 20 s before its own first seal, such as the year 2000, knows that it is not, and advertises that.
-A partition in which most say so, and none knows the time, follows even one router that does. A liar can then only replace one false time with another.
+A partition in which most say so, and none knows the time, follows even one router that does. A liar can then only replace one false time with another, and [nothing is sealed on its word](liar-moves-refuted-clocks.md).
 
 **Why the rest stays.** Routers that have just booted, with right clocks that NTP has yet to confirm, see the same from `f` liars as routers with wrong clocks see from `f` correct ones. They follow in both cases or in neither.
 If they follow, liars can set the mesh's time after each power cut. If neither side moves, the links between them stay down, which breaks promise 5. So the few give way, and those with a synchronised host raise an alarm.

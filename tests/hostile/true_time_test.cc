@@ -249,7 +249,10 @@ TEST(AMeshWhoseDisksRefuteItsClocks, SealsNoFutureEpochOnTheWordOfFRouters) {
   mesh.run.run_until(20s);
   ASSERT_EQ(mesh.run.router("a")->resume(true), "");
   mesh.run.run_until(60s);
-  known_bug("liar-moves-refuted-clocks", [&] { EXPECT_LT(mesh.status('z').sealed_epoch(), began + 60); });
+  EXPECT_LT(mesh.status('z').sealed_epoch(), began + 60);
+  ASSERT_EQ(mesh.run.router("q")->resume(false), "");  // the third that vouches for it
+  mesh.run.run_until(70s);
+  EXPECT_EQ(mesh.routers_that(is_sealing), kCoreAndEdges);
 }
 
 // c has failed its links once. It and d then follow the other four, one a moment before the other.

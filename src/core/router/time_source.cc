@@ -148,8 +148,14 @@ bool TimeSource::finds_support() {
     const bool is_of_this_time = node.signed_in <= clock_.epoch() + limits::kDelta;
     return router != self_.id() && Clock::knows(node.time_basis) && is_of_this_time;
   };
-  if (is_checked_ || Clock::knows(clock_.basis()) ||
-      (searches_.due(clock_.now()) && std::ranges::any_of(routing::joined_to(topology_, self_.id()), knows))) {
+  // One is enough to bear out the host's own clock. A time that it has taken from others may be that of f liars.
+  const auto are_enough = [&] {
+    const size_t knowing = std::ranges::count_if(routing::joined_to(topology_, self_.id()), knows);
+    if (knowing == 0 || took_time_ == Instant::never()) return knowing > 0;
+    return knowing > self_.certificate.max_compromised ||
+           knowing + 1 == routing::certified_from(topology_, self_.id()).size();
+  };
+  if (is_checked_ || Clock::knows(clock_.basis()) || (searches_.due(clock_.now()) && are_enough())) {
     support_overdue_.reset();
     return true;
   }

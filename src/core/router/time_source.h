@@ -24,7 +24,7 @@ class TimeSource {
   void poll(bool is_sealing, std::optional<link::Dissent> dissent);
   // Returns the step to the hosts' time, if one is due.
   std::optional<Shift> take_step();
-  // Whether this router, or one that it reaches, knows the time. Raises an alarm if it is asked in vain for long.
+  // Whether this router, or enough that it reaches, know the time. Raises an alarm if it is asked in vain for long.
   bool finds_support();
   // The operator has checked the time.
   void on_resume();
