@@ -1,7 +1,6 @@
 # idle-edge-loses-everything: an idle edge says that the customer `other` has lost 100%
 
-**State:** tried and failed.
-**Known issue:** An edge counts its kernel's few multicast reports as lost packets of the customer `other`, so while it is idle it says that `other` loses 100%.
+**State:** fixed.
 
 **How it showed.** A tester started an edge, sent nothing, and was told that 4 of 4 packets had no route.
 
@@ -10,6 +9,6 @@
 **Tried.** [A patch](idle-edge-loses-everything.patch) drops link-scope multicast at the ingress, uncounted. The tester's case held, but five other tests failed, so it was undone.
 Such packets cross the mesh today if the host routes them there, and every drop must be counted.
 
-**Left to try.** Keep such a packet out of the customers' counts only when it has no route, in `Forwarder::take`.
+**Fix.** Such a packet counts as `no_route`, and for no customer, unless the host names a gateway for it. So it no longer follows a default prefix either, to an egress that would refuse it.
 
-**Test.** `test_what_a_host_says_to_its_own_link_is_no_customers_loss` is expected to fail.
+**Test.** `test_what_a_host_says_to_its_own_link_is_no_customers_loss`, which fails before.

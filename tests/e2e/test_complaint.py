@@ -199,17 +199,19 @@ def test_of_a_source_that_is_certified_to_nobody_it_goes_by_its_hosts_route(tmp_
         assert (answer["lost"], answer["undelivered"]) == (named, 50 - named)
 
 
-def test_what_a_host_says_to_its_own_link_is_no_customers_loss(tmp_path: Path) -> None:
+@pytest.mark.parametrize("upstream", [[], ["0.0.0.0/0", "::/0"]], ids=["alone", "beside-a-default-prefix"])
+def test_what_a_host_says_to_its_own_link_is_no_customers_loss(tmp_path: Path, upstream: list[str]) -> None:
     with Mesh(tmp_path, {"a-z": 1}, dead_time_ms=2000) as mesh:
         a, z = mesh
+        z.prefixes.extend(upstream)
         mesh.start()
         a.host.run("for all in ff02::1 224.0.0.1; do ping -c 1 -W 0.1 -I tally0 $all || true; done")
         with Stream(a, z) as stream:  # behind those
             pass
         stream.assert_nothing_lost()
         answer = figures(a, "other")
-        with known_bug("idle-edge-loses-everything"):
-            assert (answer["sent"], answer["lost"]) == (stream.sent, 0)
+        assert (answer["sent"], answer["lost"]) == (stream.sent, 0)
+        assert a.status()["counters"]["drops"]["no_route"] >= 2
 
 
 def test_an_ingress_that_is_asked_alone_counts_what_its_egress_dropped(tmp_path: Path) -> None:

@@ -16,7 +16,7 @@ audit::Places traced_places(const audit::Inquest& inquest, const tally::LossCoun
 
 void Router::on_packet_refused(Bytes packet, pb::Loss::Cause cause) {
   const auto header = wire::IpHeader::parse(packet);
-  if (!header) return;
+  if (!header || wire::is_multicast_on_its_link(packet)) return;
   ++parts_->counters.packets_refused;
   parts_->auditor.ingress.losses().add(parts_->customers.count(header->source), cause);
 }

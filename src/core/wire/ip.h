@@ -132,6 +132,12 @@ Address destination_in(Bytes packet);
 
 // These take a packet that IpHeader::parse accepted.
 
+// To ff02::/16 or 224.0.0.0/24, which no host forwards. The kernel and routing daemons send such on every device.
+inline bool is_multicast_on_its_link(Bytes packet) {
+  return packet[0] >> 4 == 6 ? packet[24] == 0xff && packet[25] == 2
+                             : packet[16] == 224 && packet[17] == 0 && packet[18] == 0;
+}
+
 // TCP or UDP that is marked CS6, as routing daemons mark theirs (RFC 4594). Not ICMP, whose answers take any mark.
 bool is_network_control(Bytes packet);
 
