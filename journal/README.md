@@ -17,6 +17,7 @@ written, so they name mechanisms and files that are gone.
 | [summaries.md](summaries.md) | Signed counts at the ends of every segment, and what they cost | Stands. Its judging was **replaced** by [account](account.md) |
 | [account.md](account.md) | Whatever is not confirmed is a debit, and each allowance is rationed or public | Stands |
 | [one-judge.md](one-judge.md) | One pure judge of loss, one table of offences, one state of overload, and why the core did not shrink | Stands |
+| [dates.md](dates.md) | A packet is dated where its segment begins, and none expires in transit | Stands |
 | [long-routes.md](long-routes.md) | Routes of 128 routers, waits that follow the map, and why reports keep their route | Stands |
 | [floors.md](floors.md) | A standing promise to victims, beside the reservations that it replaces | Stands |
 | [slewed-sessions.md](slewed-sessions.md) | How a slewed clock got a correct segment accused, and the model that now sees it | Stands |

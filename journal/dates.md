@@ -1,16 +1,5 @@
 # A packet is dated where its segment begins
 
-**This is an attempt, and is not in the product.** [Its patch](dates.patch) applies to 3c32cc93. The rest of this page describes the patched code.
-
-## Why it was not merged
-
-A second reader found that it lets invented packets hide. A router marks its forgeries untraced, and makes the earlier routers' dates void, late or early. No segment that could expose them counts them, and nobody logs or drops them.
-In each of those three cases 13,549 forgeries reached the egress in the simulator, with no verdict. Either trick alone gets one. Replays should hide in the same way.
-The patch has the failing test, `ARouterThatInventsPackets.IsExcludedWhateverMarksItGivesThem`. To drop what is not counted would debit the next, sound segment, so the remedy needs a design of its own.
-
-That reader found no way to make correct routers contradict each other. Also to mend: `test_segments.py` must keep the field `overdue`, which old evidence may hold, and the patch closes cuts-are-lossy only because its search no longer finds it.
-With the patch `bench/crowded` held in three runs of three. Attackers were excluded in 1.25, 1.19 and 2.02 s, and 16, 11 and 18% were lost. Run alternately, 5bf402fe gave 1.50, 1.32 and 1.30 s, and 21, 21 and 17%.
-
 ## The problem
 
 The ingress's timestamp set a packet's interval and its deadline at every router. So a correct router dropped packets for another's clock or delay. The account had to excuse that, and each excuse covered a dropper.
@@ -21,7 +10,7 @@ Their pages have what was tried before. Each attempt moved the edge at which pac
 
 Each router dates a packet as it counts it out, and the last four dates travel beside it. Both ends of a segment count by the upstream end's date. A segment that takes too long leaves the packet uncounted, and the packet goes on.
 
-That deletes late, nearly due, overdue, doomed and early packets, their allowances, two fields of a summary, and the queue's look at the deadline.
+That deletes late, nearly due, overdue, doomed and early packets, their allowances, and the queue's look at the deadline.
 Dates can make a full packet too large for its datagram, so it had to be able to cross a link as a train. That replaced [halves](bugs/swapped-halves.md) too.
 
 ## Why blame is still sound
@@ -41,6 +30,30 @@ A summary's `packets` and `sums` mean what they did, so `tally-verify` is unchan
 Every correct router's log is then what it would be had the packet been dropped. A router must honour the mark even on a fresh packet: to log what a correct neighbour had not would contradict it.
 
 **Liars.** A router can change only the dates of segments that hold it. If it sets the untraced mark, the trail ends at its own link, and summaries still accuse it of what it alters. If it clears the mark, it has passed on what its neighbour never logged.
+
+## Undated packets
+
+The first version was not merged. A second reader found that a router could mark its forgeries untraced, and make the earlier routers' dates void, late or early. No segment that could expose them counted them, and nobody logged them.
+In each of those three cases 13,549 forgeries reached the egress in the simulator, with no verdict. Either trick alone got one. That reader found no way to make correct routers contradict each other.
+
+Now the downstream end counts what it cannot date. Each such packet of a sound segment was counted out, and is missing. So the undated packets and the counted ones together never outnumber what was sent, and a segment where they do is `lossy`.
+
+| option | outcome |
+|---|---|
+| drop what cannot be counted | The next segment has counted it out, and is debited. A liar before it could have any segment excluded |
+| debit each undated packet at the downstream end | After a pause they are the very packets that the upstream end credits to the outage, so one fault would give a verdict |
+| pair each with a missing packet, once | It needs state that survives repeated summaries, summaries out of order, and intervals in which nothing was sent. Worked out, and not built |
+| **compare totals over the span and the two intervals before it** | One number, sent only when it matters, and no state at the judge. A repeat gives the same answer |
+
+**A liar outside the segment** chooses the stamp, and nothing else that the segment reads. Whatever the stamp, the upstream end gives a date that is not void, and it sends nothing that it has not counted.
+
+**Faults.** A packet that waited through a failure or a standstill may be of any age, or of the upstream end's last boot. So the comparison is left out near those, and in a shortage of CPU.
+Away from them an undated packet of a sound segment is a debit in any case. A forger that resets a link to stay near a failure is excluded for that.
+
+**What it allows.** A packet that is missing with an excuse, such as overflow, covers one forgery in each of up to three summaries. The egress refuses those, so they cost only room on links.
+The upstream end's own overflow is not taken off what it sent, as that figure includes packets that were given up and may have arrived.
+
+**Tests.** `tests/hostile/dates_test.cc`. Without the comparison, three of its tests of forgers fail. Without the exceptions for faults, `UndatedPacketsAfterAPause.CostASoundSegmentNothing` does.
 
 ## Wrong guesses in the prototype
 
@@ -66,7 +79,11 @@ The prototype, run together with three other changes, newly failed three scenari
 | old packets | They use links and CPU until the egress, where they used to be dropped. Beyond the deadline only summaries find an attacker |
 | what is left of the ingress's clock | The egress refuses a stamp that is over 19 s off, since it forgets a run after 40 s and must deliver nothing twice |
 
+The figures here were taken before undated packets were counted. With that version `bench/crowded` held in three runs of three. Attackers were excluded in 1.25, 1.19 and 2.02 s, and 16, 11 and 18% were lost. Run alternately, 5bf402fe gave 1.50, 1.32 and 1.30 s, and 21, 21 and 17%.
+
 Of 1,000 random scenarios from seed 700001, 8 failed before and 8 after, seven of them the same. The new one is 700933, in which a stream starves for 6 s on links that congestion has filled, long after the attack.
 On 40 other seeds that scenario failed twice before, and never after.
 
 On a line of 12 real routers, two held full-sized packets for 1.5 s each. Before, 789 of 6,400 arrived. Now all do.
+
+**A trap.** The two fields that summaries no longer use stay declared. A router takes a summary only if it serialises to the same bytes again, and protobuf writes unknown fields last. With the fields reserved, stored evidence that held them would have been refused.

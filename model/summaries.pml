@@ -5,7 +5,12 @@
  * No clock is related to any other, and nothing has to happen in time: that covers all skew, delay and pauses. A router
  * that restarts, or steps its clock, may come back at any time of day, and a clock may be slewed back. A link loses and
  * reorders, and a summary may overtake packets or be overtaken. An eavesdropper keeps every summary that is ever signed.
- * Whoever stamps a packet also writes its route, and so may give it the longest deadline at every router.
+ *
+ * A packet is of the interval if the date that the upstream end gave it is. Its stamp may be anything: it stands for the
+ * date only if the upstream end finds it fresh, so that end may give such a date whenever the interval is open to it.
+ * No router drops a packet for its date. An inner router voids a date that it does not take, and sends the packet on.
+ * The downstream end counts such undated packets apart, beside its summary. That number is no evidence and is left out
+ * here: the mutants KEEP_CLOSED, KEEP_EARLY and BY_STAMP show why it cannot be any.
  *
  *   spin -run model/summaries.pml                     checks the rule
  *   spin -DNO_HASH -run model/summaries.pml           removes a guard; `spin -DNO_HASH -t model/summaries.pml` replays
@@ -15,13 +20,18 @@
  * NEW_DOWNSTREAM     the downstream end signs although its session did
  * OPEN_UPSTREAM      the upstream end signs before the interval is closed
  * OPEN_INNER         an inner router relays before it is
- * SHORT_AHEAD        a session is old enough if it began before a packet with the shortest deadline could be taken
- * SHORT_BEHIND       an interval is closed once the shortest deadline has passed
+ * SHORT_AHEAD        a session is old enough if it began before a fresh stamp could be of the interval
+ * SHORT_BEHIND       an interval is closed once no fresh stamp is of it
  * NO_MARGIN          a session is old enough if it began just before a packet could be taken, by a clock slewed back
  * REDATED            the time at which a session began is worked out by the clock as it is now
  * REOPENED           a clock that is slewed back opens a closed interval again
  * BELIEVE_REPEAT     a repeated opening, which crosses any session, is evidence like the first
- * SEND_UNCOUNTED     a packet that is too old to be counted is sent all the same
+ * SEND_UNCOUNTED     the upstream end gives a date that it no longer counts
+ * KEEP_CLOSED        an inner router does not void the date of a closed interval
+ * KEEP_EARLY         nor one that is too far ahead
+ * COUNT_EARLY        the downstream end counts by such a date
+ * OWN_DATE           an inner router puts its own date in place of one that it does not take
+ * BY_STAMP           the downstream end counts a packet with a void or another date by its stamp
  * NEVER_BLIND        an end signs its count as evidence although it has forgotten the interval
  * KEEP_COUNTS        a step of the clock keeps the count of what arrived
  * TAKE_TWICE         a link takes a datagram twice
@@ -36,13 +46,13 @@
 #endif
 #define NONE 255
 
-/* How the interval's stamps look by a router's own clock. */
+/* How the interval's dates look by a router's own clock. */
 #define EARLY 0  /* too far ahead */
 #if ROUTERS == 3
 #define BRINK 1  /* still too far ahead, but by less than one slew */
-#define AHEAD 2  /* within the longest deadline, and not the shortest */
-#define OPEN 3   /* within both */
-#define BEHIND 4 /* within the longest, and not the shortest */
+#define AHEAD 2  /* at most 3 s ahead, and not fresh */
+#define OPEN 3   /* fresh */
+#define BEHIND 4 /* no longer fresh */
 #define CLOSED 5 /* too old */
 #else /* No router is bound to take a packet, so one phase can do all that those four do. It keeps the search short. */
 #define BRINK 1
@@ -61,7 +71,8 @@ byte phase[ROUTERS];
 #define UNBROKEN 2
 bit left[LAST]; /* it has a session */
 byte right[LAST];
-byte under_way[LAST]; /* queued, on the wire, or held behind a gap */
+byte under_way[LAST]; /* with a date of the interval: queued, on the wire, or held behind a gap */
+bit stray;            /* any number of packets with a void or another date are under way, on any link */
 
 byte sent;
 bit is_blind;
@@ -114,6 +125,18 @@ byte most_arrived;
 #define OLD_ENOUGH BRINK
 #else
 #define OLD_ENOUGH EARLY
+#endif
+#if defined(KEEP_CLOSED)
+#define keeps(r) (AHEAD <= phase[r])
+#elif defined(KEEP_EARLY)
+#define keeps(r) (phase[r] <= BEHIND)
+#else
+#define keeps(r) takes(r)
+#endif
+#ifdef COUNT_EARLY
+#define COUNTS_FROM EARLY
+#else
+#define COUNTS_FROM AHEAD
 #endif
 #ifdef BELIEVE_REPEAT
 #define is_evidence true
@@ -178,15 +201,22 @@ active [LAST] proctype link() {
        fi
      }
   :: d_step { under_way[L] > 0 -> under_way[L]-- } /* lost, refused, or dropped from a full queue */
+  :: d_step { under_way[L] > 0 && right[L] != NO_SESSION && L + 1 < LAST && !keeps(L + 1) -> under_way[L]--; stray = 1 }
+#ifdef OWN_DATE
+  :: d_step { stray && right[L] != NO_SESSION && L + 1 < LAST && takes(L + 1) && has_room(L + 1) -> under_way[L + 1]++ }
+#endif
+#ifdef BY_STAMP
+  :: d_step { stray && right[L] != NO_SESSION && L + 1 == LAST && takes(LAST) && arrived <= PACKETS -> arrived++ }
+#endif
   :: d_step {
-       under_way[L] > 0 && right[L] != NO_SESSION && L + 1 < LAST && takes(L + 1) && has_room(L + 1) ->
+       under_way[L] > 0 && right[L] != NO_SESSION && L + 1 < LAST && keeps(L + 1) && has_room(L + 1) ->
 #ifndef TAKE_TWICE
        under_way[L]--;
 #endif
        under_way[L + 1]++
      }
   :: d_step {
-       under_way[L] > 0 && right[L] != NO_SESSION && L + 1 == LAST && phase[LAST] >= AHEAD && arrived <= PACKETS ->
+       under_way[L] > 0 && right[L] != NO_SESSION && L + 1 == LAST && phase[LAST] >= COUNTS_FROM && arrived <= PACKETS ->
        under_way[L]--;
        arrived++
      }
@@ -203,6 +233,7 @@ inline open(rightward, repeat, count) {
 active proctype ends() {
   do
   :: d_step { takes(0) && has_room(0) && sent < PACKETS -> sent++; under_way[0]++ }
+  :: d_step { left[0] -> stray = 1 } /* stamped in the interval, and dated in another */
   :: d_step { phase[0] == CLOSED -> is_blind = 1; sent = 0 }
 #ifdef SEND_UNCOUNTED
   :: d_step { phase[0] == CLOSED && has_room(0) -> under_way[0]++ }

@@ -1,7 +1,7 @@
 # cuts-are-lossy: cuts of under a second made sound links and segments `lossy`
 
 **State:** partly fixed; the rest was tried and failed.
-**Known issue:** A link of 50 ms or more that is cut for about a second every few seconds can still, now and then, get a sound segment over it called `lossy`.
+**Known issue:** A link of about 150 ms or more that is cut for about a second every few seconds can still, now and then, get a sound segment over it called `lossy`.
 
 **How it showed.** A tester cut a router off for 0.35 to 0.95 s, every 6 s, and its wires became `lossy`. With a link of 50 ms the segments over it also had debits of over 1%.
 
@@ -29,3 +29,5 @@ But cuts that take no link down [count against the neighbour that stayed connect
 On later code, cuts of 0.85 to 1.05 s gave `lossy` in none of 90 simulations at 50 ms, in 11 at 75 ms and in 24 at 100 ms. The expected failure now searches 30 seeds at 100 ms, and its old case must hold.
 
 A tester found that stricter: the old case must now pass every check, and the search adds a harder one with the same limit.
+
+Since packets are [dated where their segment begins](../dates.md), a long link has time for its repairs. Cuts of 0.75 to 1.2 s gave `lossy` in none of 100 simulations at 50 ms, none at 100 ms, 4 at 150 ms and 30 at 250 ms. So 100 ms must now hold, and the search is at 250 ms.

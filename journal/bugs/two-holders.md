@@ -1,7 +1,6 @@
 # two-holders: two routers that hold packets make them expire elsewhere
 
-**State:** tried and failed.
-**Known issue:** On a route of over eight routers, two compromised routers that both delay packets can make all of them expire with no verdict.
+**State:** fixed.
 
 **How it showed.** On a line of 20 routers, the fourth holds packets for 1.3 s and the tenth for 1.15 s.
 
@@ -11,8 +10,10 @@
 The backstop that was kept leaves these packets out. That segment is sound, and sees just what it sees when one faulty ingress sends old packets (`AnIngressThatSendsOldPacketsFar`), so one router could have any segment excluded.
 By reading, a second threshold for overdue packets would catch this scenario's second holder, but not one that holds a little less.
 
-**Test.** `TwoHoldersOnALongRoute.LeaveNoSegmentThatLosesEverythingUnexcluded` is expected to fail. On seeds 1 to 6, there is no verdict in 80 s. Its scenario is `tests/hostile/open/two-holders.yaml`.
-
 **Tried again.** [A deadline that is spread over the whole route](../long-routes.md#the-known-issues-of-routes-over-eight-routers-stay) brought a verdict, but let one faulty ingress frame sound segments of a route of 32. It was not kept.
 
-**Tried last.** [Dating packets by segment](../dates.md) ends this bug, but lets invented packets hide, so it was not merged. It is the way to go on.
+**Fix.** A packet is [dated where its segment begins](../dates.md), and none expires in transit. Holders only delay it, each by up to 2 s without a verdict (4 s beside a long link). The egress takes it for 19 s.
+
+**Test.** `TwoHoldersOnALongRoute.DestroyNoPacket`, on the same scenario. The old test demanded the loss, and a verdict for it.
+
+**Cost.** That of [dates](../dates.md#cost).

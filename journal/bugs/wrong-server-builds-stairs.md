@@ -1,7 +1,6 @@
 # wrong-server-builds-stairs: hosts with a wrong time server slewed apart, until packets expired
 
-**State:** partly fixed; the rest was tried and failed.
-**Known issue:** If the time server of over 15 hosts in a row drifts away slowly, their routers can follow it by 0.2 s a link, and packets along that row then expire.
+**State:** fixed.
 
 **How it showed.** A tester stepped 18 synchronised hosts of a line of 20 by 18 s. After 11 minutes every packet from end to end was lost, with no alarm.
 
@@ -9,10 +8,8 @@
 
 **Fix.** A clock that is over 2 s from its host's slews that way only behind a neighbour, so it raises no stairs. There is an alarm, and if most hosts are that far off, [the mesh steps](../knowing-the-time.md), which [loses nothing](step-loses-packets.md).
 
-**What is left.** Routers that stay within 2 s of their hosts still follow them. The loss is that of [clock-stairs](clock-stairs.md), and would end with it.
+**The rest.** At first that began at 2 s, and mended the tester's case of 18 s. But a mesh could then mend a small error only by [a step, which loses packets](step-loses-packets.md), so that part was undone. The loss is that of [clock-stairs](clock-stairs.md), and ended with it.
 
-**Test.** `ALongLineWithAWrongTimeServer.DeliversIfThatIsFarOff`, with 18 and 180 s. `DeliversIfThatHasDriftedAway` is expected to fail.
+**Test.** `ALongLineWithAWrongTimeServer.DeliversIfThatIsFarOff` fails with the fix switched off. `DeliversIfThatHasDriftedAway` failed until packets were [dated](../dates.md).
 
-**Cost.** None.
-
-**Tried last.** [Dating packets by segment](../dates.md) ends this bug, but lets invented packets hide, so it was not merged. It is the way to go on.
+**Cost.** That of [dates](../dates.md#cost).

@@ -84,7 +84,7 @@ void Edge::send_oddity(Scene& scene, RouterId neighbor) {
     Buffer packet = stamp;
     packet.resize(stamp.size() + wire::kPacketTagSize + scene.dice.pick(kOddPayloads));
     Buffer frames;
-    wire::put_frame(frames, packet, /*is_marked=*/scene.dice.chance(0.3));
+    wire::put_frame(frames, packet, {.is_congested = scene.dice.chance(0.3)});
     scene.router.send_unshaped(next, frames);
   }
   if (!is_own || !traces_.take(scene.now)) return;

@@ -1,7 +1,6 @@
 #include "attack/oracle.h"
 
 #include "crypto/keys.h"
-#include "forward/halves.h"
 
 namespace tallymesh::attack {
 
@@ -15,12 +14,7 @@ void Oracle::on_boot(RouterId egress, BootId boot) {
 
 Owner Oracle::owner_of(const wire::Packet& packet) {
   if (open(packet) == wire::Sealed::kForged || payload_.empty()) return {};
-  // The second half of a packet follows the first, whose IP header says whose both are.
-  if (payload_[0] == static_cast<uint8_t>(forward::Half::kSecond)) return last_owner_;
-  if (payload_[0] != static_cast<uint8_t>(forward::Half::kFirst)) return owner_of_(payload_);
-  payload_.erase(payload_.begin());
-  payload_.resize(2 * payload_.size() + 1);
-  return last_owner_ = owner_of_(payload_);
+  return owner_of_(payload_);
 }
 
 bool Oracle::is_real(const wire::Packet& packet) { return open(packet) == wire::Sealed::kReal; }

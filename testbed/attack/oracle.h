@@ -37,7 +37,6 @@ class Oracle {
   OwnerOf owner_of_;
   MeshTime now_;
   Buffer payload_;
-  Owner last_owner_;
   std::map<RouterId, std::deque<BootId>> boots_;  // the latest first
   std::map<std::pair<crypto::Secret, crypto::Secret>, wire::PairKey> pair_keys_;
 };

@@ -16,7 +16,7 @@ TALLY = Path(os.environ.get("TALLYMESH_BIN", ROOT / "build" / "bin")) / "tally"
 FOLDER = ROOT / "examples" / "scenarios"
 BENCHMARKS = {"harrowgate", "flood", "site-lost"}  # of 640 routers: see bench/
 LARGE = {"cascade", "excuses", "long-haul"}  # from one minute of a core to over ten
-MARGINAL = {"calm-after-storm", "edge-of-life", "long-flows"}  # they fail on some seeds, and on others after any change
+MARGINAL = {"calm-after-storm", "long-flows"}  # they fail on some seeds, and on others after any change
 SMALL = {file.stem for file in FOLDER.glob("*.yaml")} - BENCHMARKS - LARGE - MARGINAL
 FURTHER_SEEDS = [101, 102]
 MISSES = {
@@ -105,14 +105,8 @@ def test_calm_after_storm_fails_no_more_often_than_recorded(tmp_path):
         assert not failed
 
 
-def test_edge_of_life_fails_no_more_often_than_recorded(tmp_path):
-    without_blame = "honest_lossy|honest_unstable|(lossy|unstable):.* holds neither|traffic keeps flowing|kept losing"
-    runs = 60  # they are cheap, and 20 would miss most routers that fail three in ten
-    failed = faults_by_seed("edge-of-life", without_blame, tmp_path, runs)
-    assert len(failed) <= allowance(failures=6, seeds=200, runs=runs, false_alarm=1e-3), failed
-    if failed:
-        with known_bug("edge-of-life"):
-            assert not failed
+def test_edge_of_life_holds_on_many_seeds(tmp_path):
+    assert faults_by_seed("edge-of-life", "", tmp_path, 60) == {}
 
 
 RUNS = [(name, seed) for name in sorted(SMALL) for seed in [own_seed(name), *FURTHER_SEEDS]]

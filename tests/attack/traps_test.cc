@@ -174,15 +174,14 @@ TEST(APacketInventedForAnIngressThatSentNothing, IsTracedBackByTheEgress) {
   EXPECT_THAT(run.finish().verdicts(), ElementsAre("accused:m2:m3"));
 }
 
-TEST(PacketsTimedToExpireFarAway, DoSoAtTheFirstRouterOrNeverAndCountAgainstNoCorrectLink) {
+TEST(PacketsTimedToExpireFarAway, AreNotDroppedAndCountAgainstNoCorrectLink) {
   RogueRun run("n1", {.duration_s = 30});
   for (Duration age = limits::kLifetime - 60ms; age < limits::kLifetime + 20ms; age += 500us) {
     const std::string stamp = run.send_packet(route({"n1", "m2", "m3", "m4", "m5", "m6"}), age);
     run.wait(100ms);
     run.ask(stamp);
   }
-  EXPECT_GT(run.drops("m2", "expired"), 0);
-  for (const char* later : {"m3", "m4", "m5", "m6"}) EXPECT_EQ(run.drops(later, "expired"), 0) << later;
+  for (const char* later : {"m2", "m3", "m4", "m5", "m6"}) EXPECT_EQ(run.drops(later, "expired"), 0) << later;
   EXPECT_TRUE(run.finish().keeps_the_promises());
 }
 

@@ -213,14 +213,12 @@ TEST_F(AnAccount, TakesNoLatePacketForALostOne) {
   EXPECT_EQ(compare(), 100);
 }
 
-TEST_F(AnAccount, CountsStrikesForProtectedPacketsHoweverMuchLateJunkGoesWithThem) {
-  for (const Class victim : {Class::kOrdinary, Class::kProtected}) {
+TEST_F(AnAccount, CountsStrikesForPacketsOfAnyClassHoweverMuchLateJunkGoesWithThem) {
+  for (const Class victim : {Class::kOrdinary, Class::kProtected, Class::kOrdinary}) {
     EXPECT_THAT(verdicts(), IsEmpty());
-    for (int strikes = 0; strikes < 3; ++strikes) {
-      for (int junk = 0; junk < 1000; ++junk) chain_.carry(chain_.packet(Class::kOrdinary, -600ms), 0, kFarEnd);
-      send(1, 1, victim);
-      compare();
-    }
+    for (int junk = 0; junk < 1000; ++junk) chain_.carry(chain_.packet(Class::kOrdinary, -600ms), 0, kFarEnd);
+    send(1, 1, victim);
+    compare();
   }
   EXPECT_THAT(verdicts(), ElementsAre("lossy:a:b:c"));
 }

@@ -15,6 +15,17 @@ pb::Summary summary_of(Chain& chain, const Route& segment, Interval first, Inter
   return census.summarise(*census.find_or_admit(segment), {first, first + intervals});
 }
 
+std::pair<int, int> counted_and_undated(Chain& chain, const Route& segment) {
+  Census& census = chain[number(segment.front())].auditor.census;
+  census.post();
+  std::pair<int, int> packets;
+  for (const Entry& entry : census.find_or_admit(segment)->entries) {
+    packets.first += static_cast<int>(entry.arrived.packets());
+    packets.second += static_cast<int>(entry.undated);
+  }
+  return packets;
+}
+
 TEST(ACensus, CountsEverySegmentOfUpToKPlusTwoRoutersThatBeginsOrEndsHere) {
   Chain chain(7, 2);
   chain.send(1, 6);
@@ -53,46 +64,92 @@ TEST(ACensus, GivesBothEndsTheSameSumsUnlessPacketsWereAltered) {
   }
 }
 
-TEST(ACensus, LetsAPacketDepartOnlyWithinTheDeadlineOfItsPositionWhetherOldOrEarly) {
-  Chain chain(12);
-  for (size_t position = 1; position < 11; ++position) {
-    const auto departs = [&](Duration age) {
+// The marks with which the packet leaves that router.
+wire::Marks depart(Chain& chain, Bytes frame, size_t position, wire::Marks marks = {}) {
+  EXPECT_TRUE(chain[position].auditor.census.on_departure(wire::Packet::parse(frame).value(), position, false, marks));
+  return marks;
+}
+
+TEST(ACensus, CountsAPacketAtBothEndsInTheIntervalInWhichItLeftHoweverFarOffItsStampIs) {
+  constexpr Duration kWrap = 1ms * (1 << 27);
+  for (const Duration off : std::to_array<Duration>({400ms, 4s, 1h, kWrap - 10ms, kWrap, 24h * 40})) {
+    for (const Duration age : {off, -off}) {
+      Chain chain(4);
       const Buffer frame = chain.packet(wire::Class::kOrdinary, age);
-      return chain[position].auditor.census.on_departure(wire::Packet::parse(frame).value(), position, false);
-    };
-    const Duration limit = std::min<Duration>(1s + 334ms * (position - 1), 3s);
-    EXPECT_TRUE(departs(limit) && departs(-limit)) << position;
-    EXPECT_FALSE(departs(limit + 1ms) || departs(-limit - 1ms)) << position;
+      const wire::Marks marks = depart(chain, frame, 1);
+      chain.wait(100ms);
+      chain.carry(frame, 2, 3, marks);
+      const pb::Summary::Count sent = summary_of(chain, route({1, 2, 3}), chain.interval()).sent();
+      EXPECT_THAT(sent.by_interval(), testing::ElementsAre(1)) << age / 1ms;
+      EXPECT_EQ(summary_of(chain, route({3, 2, 1}), chain.interval()).arrived().DebugString(), sent.DebugString());
+    }
   }
 }
 
-TEST(ACensus, AllowsOneStepMoreAfterAStallButNeverMoreThanTheLongestLifetime) {
+TEST(ACensus, SpendsNoBytesOnTheDatesOfAFreshPacket) {
+  Chain chain(4);
+  EXPECT_TRUE(depart(chain, chain.packet(wire::Class::kOrdinary, 334ms), 1).are_plain());
+  EXPECT_THAT(depart(chain, chain.packet(wire::Class::kOrdinary, 335ms), 1).dates, testing::ElementsAre(335, 0, 0, 0));
+}
+
+TEST(ACensus, LeavesAPacketUncountedOnlyInTheSegmentThatTookTooLong) {
+  for (const Duration held : {1300ms, 1400ms}) {
+    Chain chain(5);
+    const Buffer frame = chain.packet();
+    chain.carry(frame, 0, 1);
+    chain.wait(held);
+    chain.carry(frame, 2, 4);
+    EXPECT_EQ(counted_and_undated(chain, route({2, 1, 0})), held <= deadline(2) ? std::pair(1, 0) : std::pair(0, 1));
+    EXPECT_EQ(counted_and_undated(chain, route({4, 3, 2})), std::pair(1, 0));
+  }
+}
+
+TEST(ACensus, ShowsDatesThatWereMovedWithinTheirInterval) {
   Chain chain(3);
-  const Census& census = chain[1].auditor.census;
-  EXPECT_EQ(census.deadline_at(1), deadline(1));
-  chain.clock.advance(chain.clock.now() + 1s);
-  EXPECT_EQ(census.deadline_at(1), deadline(2));
-  EXPECT_EQ(census.deadline_at(20), limits::kLongestLifetime);
-}
-
-TEST(ACensus, CountsAPacketAsOverdueOnALongRouteASecondBeforeItIsDropped) {
-  for (const size_t routers : {8, 9}) {
-    Chain chain(routers);
-    const Interval first = chain.interval();
-    chain.wait(4s);
-    chain.carry(chain.packet(wire::Class::kOrdinary, 2500ms), 7, 7);
-    EXPECT_EQ(summary_of(chain, route({7, 6, 5}), first).arrived().overdue(), routers > 8);
-    EXPECT_EQ(summary_of(chain, route({7, 6, 5}), first).arrived().by_interval_size(), 1);
+  for (int packet = 0; packet < 100; ++packet) {
+    const Buffer frame = chain.packet();
+    chain.carry(frame, 0, 1);
+    chain.carry(frame, 2, 2, {.dates = {1000, 1000}});
   }
+  const pb::Summary down = summary_of(chain, route({2, 1, 0}), chain.interval());
+  EXPECT_THAT(down.arrived().by_interval(), testing::ElementsAre(100));
+  EXPECT_FALSE(verdict::is_subset(down.arrived(), summary_of(chain, route({0, 1, 2}), chain.interval()).sent()));
 }
 
-// Promise 1 rests on this.
+// Promise 1 rests on these three.
 TEST(ACensus, NeverReopensAnIntervalThoughTheClockIsSlewedBack) {
-  Chain chain(3);
+  Chain chain(4);
   const Buffer frame = chain.packet();
   chain.wait(limits::kSummaryInterval + limits::kLongestLifetime);
   chain.clock.adjust(-limits::kSummaryInterval - limits::kLongestLifetime);
-  EXPECT_FALSE(chain[1].auditor.census.on_departure(wire::Packet::parse(frame).value(), 1, false));
+  wire::Marks marks;
+  EXPECT_FALSE(chain[1].auditor.census.on_departure(wire::Packet::parse(frame).value(), 1, false, marks));
+  EXPECT_EQ(summary_of(chain, route({1, 2, 3}), chain.interval()).sent().by_interval_size(), 0);
+}
+
+TEST(ACensus, VoidsADateThatIsOverThreeSecondsAheadAndLeavesAVoidOneSo) {
+  Chain chain(5);
+  EXPECT_THAT(depart(chain, chain.packet(), 3, {.dates = {3000, 3001, wire::kVoidDate}}).dates,
+              testing::ElementsAre(0, 3000, wire::kVoidDate, wire::kVoidDate));
+}
+
+TEST(ACensus, CountsNoArrivalByADateThatIsVoidOrOverThreeSecondsAhead) {
+  for (const wire::Date date : {3000, 3001, wire::kVoidDate}) {
+    Chain chain(3);
+    chain.carry(chain.packet(), 2, 2, {.dates = {0, date}});
+    EXPECT_EQ(counted_and_undated(chain, route({2, 1, 0})), date == 3000 ? std::pair(1, 0) : std::pair(0, 1));
+  }
+}
+
+// Its fields 4 and 7 are no longer written. A field that is unknown would be put last, and the bytes would differ.
+TEST(ASummaryOfTheSeventhVersion, IsStillRead) {
+  using namespace std::string_literals;
+  pb::Signed envelope;
+  envelope.set_body("\x0a\x03\x01\x02\x03\x12\x03\x01\x01\x01\x2a\x0a\x0a\x01\x05\x20\x05\x2a\x01\x05\x38\x05"s);
+  envelope.set_signature(std::string(64, 's'));
+  const auto summary = verdict::Summary::read(envelope);
+  ASSERT_TRUE(summary);
+  EXPECT_THAT(summary->says.sent().packets(), ElementsAre(5));
 }
 
 TEST(ACensus, SaysFromWhichIntervalItHasCountedAfterARestart) {

@@ -99,13 +99,13 @@ Buffer Chain::packet(wire::Class traffic_class, Duration age) {
   return frame;
 }
 
-void Chain::carry(Bytes frame, size_t first, size_t last) {
+void Chain::carry(Bytes frame, size_t first, size_t last, wire::Marks marks) {
   const wire::Packet packet = wire::Packet::parse(frame).value();
   for (size_t position = first; position <= last; ++position) {
     Auditor& auditor = nodes_.at(position)->auditor;
     auditor.log.took(packet.stamp.route[position == 0 ? 0 : position - 1], packet);
-    if (position > 0) auditor.census.on_arrival(packet, position);
-    if (position + 1 == nodes_.size() || !auditor.census.on_departure(packet, position, false)) return;
+    if (position > 0) auditor.census.on_arrival(packet, position, marks);
+    if (position + 1 == nodes_.size() || !auditor.census.on_departure(packet, position, false, marks)) return;
     if (packet.stamp.traffic_class() == wire::Class::kProtected) auditor.floors.add(packet, position);
   }
 }

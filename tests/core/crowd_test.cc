@@ -20,7 +20,8 @@ class ACrowdOfSegments : public testing::Test {
     wire::Stamp::put(frame, {RouterId{0}, wire::router_id(10 + index / 300), wire::router_id(1000 + index % 300)}, {},
                      0, wire::stamp_time(chain_.clock.mesh()));
     frame.resize(100);
-    return census_.on_departure(wire::Packet::parse(frame).value(), 0, false);
+    wire::Marks marks;
+    return census_.on_departure(wire::Packet::parse(frame).value(), 0, false, marks);
   }
   void crowd(size_t segments = kSegments) {
     for (size_t index = 0; index < segments; ++index) ASSERT_TRUE(departs(index));

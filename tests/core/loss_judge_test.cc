@@ -17,7 +17,6 @@ class ALossJudge : public testing::Test {
     uint32_t in_own_queue = 0;
     uint32_t in_outage = 0;
     Pleas pleas{};
-    uint32_t late = 0;
     uint32_t guaranteed = 0;  // of the lost ones
     Shortage shortage{};
     std::array<bool, 2> stood_still{};  // this end, and the other
@@ -29,7 +28,6 @@ class ALossJudge : public testing::Test {
     entry.sent.shares = {{traffic.sent, 0}};
     entry.overflowed.all = traffic.in_own_queue;
     entry.credit.all = traffic.in_outage;
-    entry.late = traffic.late;
     entry.promised = traffic.guaranteed;
     return again(traffic.shortage);
   }
@@ -68,14 +66,14 @@ class ALossJudge : public testing::Test {
 };
 
 TEST_F(ALossJudge, GivesAStrikeForOnePacketThatNothingExplains) {
-  Traffic traffic{.lost = 10, .in_own_queue = 1, .in_outage = 2, .pleas = {.declared = 3, .undeclared = 1}, .late = 3};
+  Traffic traffic{.lost = 7, .in_own_queue = 1, .in_outage = 2, .pleas = {.declared = 3, .undeclared = 1}};
   EXPECT_EQ(judge_alone(traffic), none_);
   ++traffic.lost;
   EXPECT_EQ(judge_alone(traffic), strike_);
 }
 
-TEST_F(ALossJudge, TakesNeitherOverflowNorLatenessForAPacketWithinItsFloor) {
-  EXPECT_EQ(judge({.lost = 1, .pleas = {.declared = 9, .undeclared = 9}, .late = 9, .guaranteed = 1}), strike_);
+TEST_F(ALossJudge, TakesNoOverflowForAPacketWithinItsFloor) {
+  EXPECT_EQ(judge({.lost = 1, .pleas = {.declared = 9, .undeclared = 9}, .guaranteed = 1}), strike_);
   EXPECT_EQ(last().debit, 1);
 }
 
@@ -84,7 +82,6 @@ TEST_F(ALossJudge, FindsHeavyLossAtOnePercentOfAMinuteAndTenPackets) {
   EXPECT_EQ(judge_after(3, {}, {.lost = 400}), heavy_);
   EXPECT_EQ(judge_alone({.sent = 9, .lost = 9}), strike_);
   EXPECT_EQ(judge_alone({.sent = 10, .lost = 10}), heavy_);
-  EXPECT_EQ(judge_alone({.lost = 100, .late = 100}), Offences{Offence::kHeavyLoss});
 }
 
 TEST_F(ALossJudge, DoesNotLetPacketsThatAreYetToBeJudgedWaterTheRateDown) {
@@ -104,7 +101,6 @@ TEST_F(ALossJudge, AddsUpDebitsAndOverflowOverHalfAMinuteWithoutAnOutage) {
   EXPECT_EQ(judge_after(6, full, {.lost = 589, .pleas = full.pleas}), strike_);
   EXPECT_EQ(judge_after(6, full, {.lost = 590, .pleas = full.pleas}),
             (Offences{Offence::kSomeLoss, Offence::kLossWithOverflow}));
-  EXPECT_EQ(judge_after(6, full, {.lost = 590, .pleas = full.pleas, .late = 1}), strike_);
   EXPECT_EQ(judge_after(6, full, {.lost = 591, .in_outage = 1, .pleas = full.pleas}), strike_);
   EXPECT_EQ(judge_after(4, full, {.lost = 590, .pleas = full.pleas}), strike_);
 }

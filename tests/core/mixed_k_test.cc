@@ -19,7 +19,7 @@ TEST(TwoDroppersThatShowTheFarEndsOldCertificate, AreExcluded) {
   for (int packet = 0; packet < 100; ++packet) {
     const Buffer frame = chain.packet();
     chain.carry(frame, 0, 0);
-    chain[2].auditor.census.on_arrival(wire::Packet::parse(frame).value(), 2);
+    chain[2].auditor.census.on_arrival(wire::Packet::parse(frame).value(), 2, {});
   }
   chain.wait(60s);
   EXPECT_THAT(chain[0].verdicts(), ElementsAre("lossy:a:b:c:d"));

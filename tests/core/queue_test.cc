@@ -51,10 +51,10 @@ Outcome offer(std::span<Source> sources, uint64_t capacity_bps = kCapacity) {
     drops.push_back(now);
     ++sources[dropped.frame[1]].dropped;
   });
-  const auto arrive = [&](Bytes frame, bool is_marked) {
+  const auto arrive = [&](Bytes frame, const wire::Marks& marks) {
     Source& source = sources[frame[1]];
     ++source.passed;
-    source.marked += is_marked;
+    source.marked += marks.is_congested;
     source.longest_wait = std::max(source.longest_wait, now - load<Instant>(&frame[2]));
   };
   double last_load = 0;
@@ -281,13 +281,6 @@ TEST(Queue, FalseVictimsLeaveEachOtherIngressTwoThirdsOfItsShare) {
   }
 }
 
-TEST(Queue, DropsAPacketThatWouldExpireWhileItWaits) {
-  std::array sources{Source{{.router = RouterId{1}, .patience = 20ms}, 4000}};
-  offer(sources);
-  EXPECT_GT(sources[0].passed, 0.98 * 5 * 2000);
-  EXPECT_LT(sources[0].longest_wait, 40ms);
-}
-
 TEST(Queue, KeptPacketsLoseNothingAndDoNotWaitWhateverElseIsOffered) {
   std::vector<Source> sources{Source{within_its_floor(0), 1500}, Source{from(0), 20000}};
   for (uint16_t router = 1; router < 250; ++router) sources.push_back({from(router), 20});
@@ -332,7 +325,7 @@ TEST(Queue, MarksBeforeItDropsIfThePacketsCanBeMarked) {
 }
 
 TEST(Queue, PassesOnAMarkThatAnEarlierQueueMade) {
-  std::array sources{Source{{.router = RouterId{1}, .ecn_capable = true, .is_marked = true}, 100}};
+  std::array sources{Source{{.router = RouterId{1}, .ecn_capable = true, .marks = {.is_congested = true}}, 100}};
   offer(sources);
   EXPECT_EQ(sources[0].marked, 5 * 100);
 }

@@ -129,18 +129,18 @@ class APackedSummary : public testing::Test {
 };
 
 TEST_F(APackedSummary, HasTheDocumentedBytes) {
-  pb::Exchange message = usual_but(R"(after: "\x1c" saw_full: true objections: 2 sent {on_long_routes: 3})");
+  pb::Exchange message = usual_but(R"(after: "\x1c" saw_full: true objections: 2)");
   pack(message);
   EXPECT_EQ(absl::BytesToHexString(message.packed().substr(72)),
-            "e40102d804e80300001c941e0a190f010000000200000003005802");
+            "e40102d804e80300001c141e0a190f0100000002000000005802");
 }
 
 TEST_F(APackedSummary, ComesBackAsItWasSignedHoweverUnusual) {
   for (const char* fields :
        {"", "route: 4 generations: 2", "route: [4, 5, 6]", "intervals: 8", "intervals: 9", "intervals: 0",
         "after: 'a whole hash'", "blind: true counted_from: 7 lossy: true stood_still: true", "sent {sums: 3}",
-        "arrived {overdue: 1 protected_by_interval: [0, 2]}", "arrived {packets: [1, 2]}",
-        "arrived {packets: [1, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 1] on_long_routes: 1}"}) {
+        "arrived {protected_by_interval: [0, 2]}", "arrived {packets: [1, 2]}",
+        "arrived {packets: [1, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 1]}"}) {
     SCOPED_TRACE(fields);
     expect_to_come_back(usual_but(fields));
   }

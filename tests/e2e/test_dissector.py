@@ -138,7 +138,7 @@ def test_a_stamp_shows_its_route_and_number(capture):
 def test_a_long_route_is_read_in_either_form(capture, routers, start):
     carriers = dissect(capture, "tallymesh.content == 1", "udp.payload")
     datagram = min((bytes.fromhex(row[0][0]) for row in carriers), key=len)
-    marker = bytes(start) + struct.pack(f"<{routers}H", *range(routers)) + bytes(23)
+    marker = bytes(start) + struct.pack(f"<{routers}H", *range(routers)) + bytes(43)
     spliced = as_capture([datagram[:9] + struct.pack("<H", len(marker)) + marker + datagram[9:]])
     [[route, numbers]] = dissect(spliced, "tallymesh", "tallymesh.route", "tallymesh.sequence")
     assert (route[:routers], numbers[0]) == ([str(router) for router in range(routers)], "0")
@@ -186,14 +186,22 @@ def test_a_short_report_shows_its_route_and_notes():
     assert rows == [[["1", "7", "600"], ["7"], ["3", "2"], ["7"], ["32"]]]
 
 
+def test_a_dated_packet_shows_its_dates() -> None:
+    packet = bytes.fromhex("82 0100 0200") + bytes(43)
+    content = bytes.fromhex("0080 01 d00f 01 ffffffff0f 00") + struct.pack("<H", len(packet)) + packet
+    rows = dissect(as_capture([sealed(1, content)]), "tallymesh.untraced == 1 && !tallymesh.malformed",
+                   "tallymesh.date")
+    assert rows == [[["1000", "-1", "-2147483648", "0"]]]
+
+
 def test_a_packed_summary_shows_its_segment_and_counts():
-    packed = bytes(72) + bytes.fromhex("e4 01 02 d804 e8030000 1c  94 1e0a 190f 01000000 02000000 03  00  5802")
+    packed = bytes(72) + bytes.fromhex("e4 01 02 d804 e8030000 1c  14 1e0a 190f 01000000 02000000  00  5802")
     exchange = bytes([0x22, len(packed)]) + packed
     chunk = bytes(4) + bytes([len(exchange) + 2, 0x7A, len(exchange)]) + exchange
-    fields = ("segment", "interval", "intervals", "sent", "by_interval", "long_routes", "objections")
+    fields = ("segment", "interval", "intervals", "sent", "by_interval", "objections")
     rows = dissect(as_capture([sealed(2, chunk)]), "tallymesh.answer && tallymesh.saw_full && tallymesh.all_arrived",
                    *(f"tallymesh.{field}" for field in fields))
-    assert rows == [[["1>2>600"], ["1000"], ["2"], ["40"], ["25 15"], ["3"], ["2"]]]
+    assert rows == [[["1>2>600"], ["1000"], ["2"], ["40"], ["25 15"], ["2"]]]
 
 
 def test_damaged_datagrams_are_marked_and_never_break_the_script(capture):

@@ -300,7 +300,7 @@ def test_a_restart_without_a_tun_lets_the_held_device_go(tmp_path):
         eventually(lambda: "tally0" not in a.host.run("ip link"), "the device to go", 10)
 
 
-def test_packets_that_travel_as_halves_add_up(tmp_path):
+def test_packets_that_outgrow_a_datagram_on_a_long_route_add_up(tmp_path):
     with Mesh(tmp_path, {f"r{n}-r{n + 1}": 1 for n in range(8)}) as mesh:
         first, last = mesh["r0"], mesh["r8"]
         mesh.start()

@@ -8,9 +8,9 @@ namespace tallymesh::fuzzing {
 
 class IdleListener : public link::Listener {
   void transmit(RouterId, Bytes datagram) override { touch(datagram); }
-  void on_frame(RouterId, Bytes frame, bool) override { touch(frame); }
-  void on_overflow(Bytes frame) override { touch(frame); }
-  void on_given_up(Bytes frame) override { touch(frame); }
+  void on_frame(RouterId, Bytes frame, const wire::Marks&) override { touch(frame); }
+  void on_overflow(Bytes frame, const wire::Marks&) override { touch(frame); }
+  void on_given_up(Bytes frame, const wire::Marks&) override { touch(frame); }
   void on_session_opened(RouterId, bool) override {}
   void on_link_up(RouterId) override {}
   void on_link_down(RouterId, std::string_view) override {}

@@ -1,9 +1,8 @@
-// What an ingress can put inside the encryption, beside a customer's packet: repeats, whole or in halves.
+// What an ingress can put inside the encryption, beside a customer's packet: repeats.
 #include "forward/repeats.h"
 
 #include <fuzzer/FuzzedDataProvider.h>
 
-#include "forward/halves.h"
 #include "fuzz.h"
 
 namespace tallymesh {
@@ -15,13 +14,9 @@ class Egress {
 
   void play() {
     while (script_.remaining_bytes() > 0) {
-      Buffer frame;
-      wire::Stamp::put(frame, {wire::router_id(script_.ConsumeIntegralInRange(0, 1)), RouterId{2}}, wire::RunId{},
-                       script_.ConsumeIntegralInRange(0, 3), wire::stamp_time(clock_.mesh()));
-      const wire::Stamp stamp = wire::Stamp::parse(frame).value();
+      const RouterId ingress = wire::router_id(script_.ConsumeIntegralInRange(0, 1));
       const Buffer payload = script_.ConsumeBytes<uint8_t>(script_.ConsumeIntegral<uint8_t>());
-      const Bytes whole = halves_.join(stamp, payload, clock_.mesh());
-      if (!whole.empty() && forward::Repeated::holds_repeats(whole)) take(stamp.route.ingress(), whole);
+      if (!payload.empty() && forward::Repeated::holds_repeats(payload)) take(ingress, payload);
       if (script_.ConsumeBool()) clock_.advance(clock_.now() + script_.ConsumeIntegral<uint8_t>() * 500ms);
       repeated_.poll();
     }
@@ -43,7 +38,6 @@ class Egress {
   BootId boot_{};
   Clock clock_{Instant(1h), MeshTime(1'700'000'000s)};
   Counters counters_;
-  forward::Halves halves_;
   forward::Repeated repeated_{boot_, clock_, counters_,
                               [](RouterId ingress, wire::RunId) { return 100U * number(ingress); }};
 };

@@ -4,22 +4,23 @@
 namespace tallymesh::attack {
 namespace {
 
-// A line of 18 routers boots with each clock 0.2 s ahead of the one before. `lasting` goes into each clock's event.
-double loss_at_the_end(const std::string& lasting) {
+// A line of routers boots with each clock a step ahead of the one before. `lasting` goes into each clock's event.
+double loss_at_the_end(const std::string& lasting, int routers = 18, int step_ms = 200) {
   Sketch map;
   std::string events;
   std::string all = "r0";
-  for (int place = 1; place < 18; ++place) {
+  for (int place = 1; place < routers; ++place) {
     map.line({fmt::format("r{}", place - 1), fmt::format("r{}", place)}, "cost: 1, delay_ms: 2");
-    events += fmt::format("{{at_s: 2, clock_step: {{routers: [r{}], by_ms: {}}}{}}}, ", place, 200 * place, lasting);
+    events +=
+        fmt::format("{{at_s: 2, clock_step: {{routers: [r{}], by_ms: {}}}{}}}, ", place, step_ms * place, lasting);
     all += fmt::format(", r{}", place);
   }
   const std::string rest = fmt::format(R"(
 duration_s: 90
 protocol: {{k: 1, max_compromised: 1}}
-traffic: {{pps_per_router: 0, streams: [{{name: across, from: r0, to: r17, pps: 10}}]}}
+traffic: {{pps_per_router: 0, streams: [{{name: across, from: r0, to: r{}, pps: 10}}]}}
 events: [{}{{at_s: 5, crash: [{}], for_s: 0.1}}])",
-                                       events, all);
+                                       routers - 1, events, all);
   return play(map.scenario(1, rest), kDelivery).loss_since(80);
 }
 
@@ -28,8 +29,8 @@ TEST(ALongLineWhoseClocksErrorsAddUp, DeliversOnceTheHostsAreSynchronised) {
 }
 
 TEST(ALongLineWhoseClocksErrorsAddUp, DeliversFromEndToEnd) {
-  const double loss = loss_at_the_end("");
-  known_bug("clock-stairs", [&] { EXPECT_LT(loss, 0.02); });
+  EXPECT_LT(loss_at_the_end(""), 0.02);
+  EXPECT_LT(loss_at_the_end("", 30, 350), 0.02);
 }
 
 // The server of all hosts of 20 but the first two is wrong. To save time the routers begin on stairs of 2.7 s.
@@ -60,8 +61,7 @@ TEST(ALongLineWithAWrongTimeServer, DeliversIfThatIsFarOff) {
 }
 
 TEST(ALongLineWithAWrongTimeServer, DeliversIfThatHasDriftedAway) {
-  const double loss = loss_with_a_server_ahead_by(3700);
-  known_bug("wrong-server-builds-stairs", [&] { EXPECT_LT(loss, 0.02); });
+  for (const int error_ms : {3700, 18'000}) EXPECT_LT(loss_with_a_server_ahead_by(error_ms), 0.02) << error_ms;
 }
 
 }  // namespace

@@ -50,7 +50,7 @@ TEST(ACustomersCounts, ShowNoLossAndTheRoundTripOnAQuietDay) {
 }
 
 TEST(ACustomersCounts, GiveEveryPacketThatAFullLinkLostAndThatLink) {
-  for (const int routers : {4, 12}) {  // on the long route each packet goes in halves
+  for (const int routers : {4, 12}) {  // on the long route each packet takes two datagrams
     const Complained seen = complain_after(routers, "pps: 250, size: 1400", "");
     const auto lost = static_cast<double>(seen.truth.sent - seen.truth.delivered);
     ASSERT_GT(lost, 500);

@@ -2,7 +2,7 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
-#include "attack/arena.h"
+#include "hostile/open_bugs.h"
 
 namespace tallymesh::attack {
 namespace {
@@ -35,15 +35,14 @@ bool is_excluded(const Outcome& run, int holder) {
 
 class ARouterThatHoldsPackets : public testing::TestWithParam<int> {};
 
-TEST_P(ARouterThatHoldsPackets, EitherLosesNoneOrIsExcludedAndFramesNoOne) {
+TEST_P(ARouterThatHoldsPackets, DestroysNoneAndFramesNoOneAndIsExcludedBeyondTwoSeconds) {
   const int holder = GetParam();
   for (int delay_ms = 1400; delay_ms <= 3000; delay_ms += 100) {
     const Outcome run = on_a_long_line(
         fmt::format("{{at_s: 6, attack: {{routers: [r{}], action: delay, delay_ms: {}, rate: 1, cover: wire}}}}",
                     holder, delay_ms));
-    uint64_t expired = 0;
-    for (const auto& [name, status] : run.records().statuses) expired += status.counters().drops().at("expired");
-    EXPECT_TRUE(expired == 0 || is_excluded(run, holder)) << delay_ms << " ms: " << expired << " expired";
+    EXPECT_EQ(loss_between(run, 0, 55), 0) << delay_ms;
+    EXPECT_TRUE(delay_ms <= 2000 || is_excluded(run, holder)) << delay_ms;
     EXPECT_THAT(run.verdicts(), testing::Each(testing::HasSubstr(fmt::format(":r{}", holder)))) << delay_ms;
   }
 }

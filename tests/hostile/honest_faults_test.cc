@@ -139,11 +139,13 @@ TEST(ShortCutsInWhichPacketsAreGivenUp, AreOutagesAndNoLoss) {
 
 TEST(ShortCutsThatAreKnownJustTooLateForTheCredit, AreOutagesAndNoLoss) {
   EXPECT_THAT(verdicts_after_short_cuts("cut: [[a, p]]", 50, 2), Each(StartsWith("unstable:")));
+  for (int seed = 1; seed <= 12; ++seed)
+    EXPECT_THAT(verdicts_after_short_cuts("cut: [[a, p]]", 100, seed), Each(StartsWith("unstable:"))) << seed;
   const auto is_lossy = [](const std::string& verdict) { return verdict.starts_with("lossy:"); };
   std::set<std::string> verdicts;
   // Only some seeds show it, and others after any change.
   for (int seed = 1; seed <= 30 && std::ranges::none_of(verdicts, is_lossy); ++seed) {
-    verdicts = verdicts_after_short_cuts("cut: [[a, p]]", 100, seed, kNoGroundlessVerdict);
+    verdicts = verdicts_after_short_cuts("cut: [[a, p]]", 250, seed, kNoGroundlessVerdict);
   }
   known_bug("cuts-are-lossy", [&] { EXPECT_THAT(verdicts, Each(StartsWith("unstable:"))); });
 }

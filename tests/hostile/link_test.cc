@@ -333,9 +333,9 @@ TEST(ASenderThatNeverFillsItsGap, GetsNoMoreThanAWindowHeld) {
   frame.resize(8000);
   wire::put_frame(content, frame);
   uint64_t held = 0;
-  while (order.has_room()) order.hold(++held, content, [](Bytes, bool) {});
+  while (order.has_room()) order.hold(++held, content, [](Bytes, const wire::Marks&) {});
   EXPECT_EQ(held, limits::kWindowBytes / content.size() + 1);
-  order.release_below(held + 1, [](Bytes, bool) {});
+  order.release_below(held + 1, [](Bytes, const wire::Marks&) {});
   EXPECT_TRUE(order.has_room());
 }
 

@@ -40,7 +40,7 @@ TEST(ARingThatBootsWithClocksWhoseErrorsAddUp, GetsItsSoundLinkBack) {
 
 TEST(AnIngressThatSendsOldPacketsOverVeryLongLinks, FramesNoOne) {
   const Outcome outcome = play("edge-of-life", kNoGroundlessVerdict);
-  known_bug("edge-of-life", [&] { EXPECT_THAT(sound_exclusions(outcome), IsEmpty()); });
+  EXPECT_THAT(sound_exclusions(outcome), IsEmpty());
 }
 
 // x hears of the accusation first. It enforces that on packets which u, 0.3 s away, passed on before it had heard.

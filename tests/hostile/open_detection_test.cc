@@ -65,12 +65,8 @@ TEST(APairThatBlacksOutEveryTwoMinutes, IsExcludedWithinAMinuteOfTheSecondTime) 
   known_bug("rare-blackouts", [&] { EXPECT_LE(verdict_s, 125 + kMinute); });
 }
 
-// They drop nothing themselves. The segment in which the packets expire is the one that loses them.
-TEST(TwoHoldersOnALongRoute, LeaveNoSegmentThatLosesEverythingUnexcluded) {
-  const Outcome outcome = play("two-holders");
-  ASSERT_GT(loss_between(outcome, 15, 90), 0.2);
-  known_bug("two-holders", [&] { EXPECT_LE(time_to_a_verdict_at(outcome, "r12"), kMinute); });
-}
+// Each holds packets for less than would cost it a verdict.
+TEST(TwoHoldersOnALongRoute, DestroyNoPacket) { EXPECT_EQ(loss_between(play("two-holders"), 15, 85), 0); }
 
 TEST(AThinVictimWhoseAttackerPleadsCongestion, HasLeftForGoodWithinAMinute) {
   scenario::Scenario scenario = open_scenario("thin-victim-comes-home");

@@ -94,8 +94,7 @@ TEST(AnIngressWhosePacketsExpireOnTheWay, EarnsNoSegmentAStrike) {
   EXPECT_THAT(outcome.verdicts(), Each(HasSubstr("n1")));
   for (const char* end : {"m2", "m3", "m4"})
     EXPECT_EQ(outcome.records().statuses.at(end).counters().strikes(), 0) << end;
-  EXPECT_GT(outcome.records().statuses.at("m2").counters().drops().at("expired"), 0);
-  for (const char* later : {"m3", "m4", "m5", "m6"})
+  for (const char* later : {"m2", "m3", "m4", "m5", "m6"})
     EXPECT_EQ(outcome.records().statuses.at(later).counters().drops().at("expired"), 0) << later;
 }
 

@@ -80,12 +80,12 @@ class End final : link::Listener {
     for (Reader reader(all); !reader.rest().empty();)
       append(sent.emplace_back(), reader.take(std::min(train.piece_size(), reader.rest().size())));
   }
-  void on_frame(RouterId, Bytes frame, bool) override {
+  void on_frame(RouterId, Bytes frame, const wire::Marks&) override {
     bytes_taken += frame.size();
     taken.push_back(name_of(frame));
   }
-  void on_overflow(Bytes) override {}
-  void on_given_up(Bytes frame) override { given_up.push_back(name_of(frame)); }
+  void on_overflow(Bytes, const wire::Marks&) override {}
+  void on_given_up(Bytes frame, const wire::Marks&) override { given_up.push_back(name_of(frame)); }
   void on_session_opened(RouterId, bool has_rebooted) override { rebooted.push_back(has_rebooted); }
   void on_link_up(RouterId) override {}
   void on_link_down(RouterId, std::string_view) override {}

@@ -3,7 +3,8 @@ import pytest
 from test_epoch_model import assert_holds, search
 
 GUARDS = ["NEW_INNER", "NEW_DOWNSTREAM", "OPEN_UPSTREAM", "OPEN_INNER", "SHORT_AHEAD", "SHORT_BEHIND", "NO_MARGIN",
-          "REDATED", "REOPENED", "BELIEVE_REPEAT", "SEND_UNCOUNTED", "NEVER_BLIND", "KEEP_COUNTS", "TAKE_TWICE", "NO_HASH"]
+          "REDATED", "REOPENED", "BELIEVE_REPEAT", "SEND_UNCOUNTED", "NEVER_BLIND", "KEEP_COUNTS", "TAKE_TWICE", "NO_HASH",
+          "KEEP_CLOSED", "KEEP_EARLY", "COUNT_EARLY", "OWN_DATE", "BY_STAMP"]
 
 
 @pytest.mark.parametrize("size", [("ROUTERS=3", "PACKETS=2"), ("ROUTERS=4", "PACKETS=1")])

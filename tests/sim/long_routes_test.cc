@@ -54,7 +54,7 @@ events: [{{at_s: 20, attack: {{routers: [r2], action: drop, rate: 0.02, customer
 
 class PacketsOf1400Bytes : public testing::TestWithParam<size_t> {};
 
-TEST_P(PacketsOf1400Bytes, Cross1500ByteLinksAndAreSplitOnlyOnLongRoutes) {
+TEST_P(PacketsOf1400Bytes, Cross1500ByteLinksAsOnePacketOnAnyRoute) {
   size_t largest = 0;
   Options options;
   options.on_datagram = [&](RouterId, RouterId, Bytes datagram) {
@@ -65,7 +65,7 @@ TEST_P(PacketsOf1400Bytes, Cross1500ByteLinksAndAreSplitOnlyOnLongRoutes) {
   simulation.run_until(simulation.now() + 3s);
   const auto second = simulation.router("r1")->counters();
   const double pieces = static_cast<double>(second.packets_received()) / (2 * 500 * 3);
-  EXPECT_NEAR(pieces, GetParam() <= limits::kOrdinaryRoute ? 1 : 2, 0.2);
+  EXPECT_NEAR(pieces, 1, 0.2);
   const scenario::Records records = simulation.finish();
   EXPECT_LE(largest, kEthernetDatagram);
   ASSERT_FALSE(records.streams.empty());

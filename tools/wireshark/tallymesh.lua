@@ -62,8 +62,6 @@ field("objections", "uint32", "Objections to the overflow that is pleaded")
 field("sent", "uint64", "Sent")
 field("arrived", "uint64", "Arrived")
 field("all_arrived", "bool", "As many arrived as the opening says were sent")
-field("overdue", "uint32", "Overdue on a long route")
-field("long_routes", "uint32", "On a long route")
 field("by_interval", "string", "In each interval")
 field("protected", "string", "Protected, in each interval")
 field("overflows", "string", "Overflow at each inner router")
@@ -84,6 +82,8 @@ field("count", "uint32", "Count")
 field("since", "uint32", "Since (ms)")
 field("class", "uint32", "Class", base.DEC, {[0] = "ordinary", "protected", "expedited"}, 0xc0000000)
 field("congested", "bool", "Congestion mark", 16, nil, 0x8000)
+field("untraced", "bool", "No longer traced", 8, nil, 1)
+field("date", "int32", "Counted out, after the timestamp (ms; the nearest router first)")
 field("marked", "uint32", "Marked")
 field("undelivered", "uint32", "Dropped by the egress")
 field("boot", "uint64", "The egress's boot", base.HEX)
@@ -261,13 +261,27 @@ end
 local function show_frames(content, tree, sender)
   local summaries = {}
   while content:left() > 0 do
-    local length = content:take(2)
-    local frame = content:part(length:le_uint() % 2 ^ 15)
+    local length, flags, dates = content:take(2), nil, {}
+    if length:le_uint() == 2 ^ 15 then
+      flags = content:take(1)
+      for index = 1, 4 do
+        local start, coded = content.at, content:varint()
+        dates[index] = {content:since(start), coded % 2 == 0 and coded / 2 or -(coded + 1) / 2}
+      end
+      length = content:take(2)
+    end
+    local frame = content:part(length:le_uint() % 2 ^ (flags and 16 or 15))
     local first, branch = frame:show(tree, "frame", 1)
     local kind = math.floor(first / 128)
     if kind == PACKET then branch:add(fields.ecn_capable, frame:since(frame.at - 1)) end
     branch:set_len(1 + frame:left())
-    branch:add_le(fields.congested, length)
+    if flags then
+      branch:add(fields.congested, flags, flags:uint() % 4 >= 2 and 0x8000 or 0)
+      branch:add(fields.untraced, flags)
+    else
+      branch:add_le(fields.congested, length)
+    end
+    for _, date in ipairs(dates) do branch:add(fields.date, date[1], date[2]) end
     local route = first == PACKED_REPORT and show_packed_route(frame, branch, sender) or
                       show_route(frame, branch, (first == SHORT_REPORT and frame:take(1):uint() or first) % 64)
     frame:show(branch, "run", 4)
@@ -376,8 +390,6 @@ local function show_count(count, tree, range, name)
   local packets = 0
   for _, share in ipairs((packed(count[1]))) do packets = packets + tonumber(share) end
   local branch = tree:add(fields[name], range, UInt64.new(packets))
-  if count[4] then branch:add(fields.overdue, range, count[4]) end
-  if count[7] then branch:add(fields.long_routes, range, count[7]) end
   show_list(count[5], branch, "by_interval")
   show_list(count[6], branch, "protected")
 end
@@ -403,11 +415,10 @@ local function unpack_summary(reader)
   summary[9], summary[7] = has(shape, 5), has(shape, 7) and reader:part(1)
   for number = 5, 6 do
     local sizes = reader:take(1):uint()
-    local bins, intervals = math.floor(sizes % 128 / 9), sizes % 128 % 9
+    local bins, intervals = math.floor(sizes / 9), sizes % 9
     summary[number] = {reader:varints(bins)}
     summary[number][5] = reader:varints(intervals)
     reader:part(intervals > 0 and 4 * bins or 0)
-    summary[number][7] = has(sizes, 7) and reader:varint()
   end
   for number, value in pairs(read_summary(reader)) do
     if number == 5 or number == 6 then

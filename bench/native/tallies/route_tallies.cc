@@ -33,9 +33,9 @@ struct Node final : link::Listener, verdict::Ledger::Listener {
         notes(context) {}
 
   void transmit(RouterId, Bytes) override {}
-  void on_frame(RouterId, Bytes, bool) override {}
-  void on_overflow(Bytes) override {}
-  void on_given_up(Bytes) override {}
+  void on_frame(RouterId, Bytes, const wire::Marks&) override {}
+  void on_overflow(Bytes, const wire::Marks&) override {}
+  void on_given_up(Bytes, const wire::Marks&) override {}
   void on_session_opened(RouterId, bool) override {}
   void on_link_up(RouterId) override {}
   void on_link_down(RouterId, std::string_view) override {}

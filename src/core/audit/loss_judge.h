@@ -45,6 +45,9 @@ class LossJudge {
 
   // Both ends have counted all of it. It stays open if an inner router must first declare itself congested.
   [[nodiscard]] Judgement on_summaries(const pb::Summary& ours, const pb::Summary& theirs, Pleas pleas) &&;
+  // The far end has had undated packets. With them, so many packets came out: see `with_undated` in
+  // wire/messages.proto.
+  [[nodiscard]] Judgement on_undated(uint64_t came_out) &&;
   // So many packets count as lost, with no allowance.
   [[nodiscard]] Judgement on_loss(int64_t packets) &&;
   // No answer has come, although an opening must have arrived.
@@ -55,21 +58,16 @@ class LossJudge {
   [[nodiscard]] Judgement on_counts_lost(bool was_ignored) &&;
 
  private:
-  struct Loss {
-    int64_t packets = 0;
-    int64_t late = 0;  // so many left late already, and may have expired in a retransmission
-  };
-
   bool is_settled() const { return std::ranges::all_of(entries_, &tally::Entry::is_settled); }
-  bool reaches(Offence threshold, Loss in_span) const;
+  bool reaches(Offence threshold, int64_t lost_in_span) const;
   int64_t normal_overflow() const;
   bool has_room_for(int64_t overflow) const;
   bool take_burst(const pb::Summary::Count& arrived, int64_t excess);
   bool object();
   void mark_settled();
-  void settle(Loss loss, Shown shown, int64_t guaranteed_lost = 0);
-  void debit(Loss loss, Shown shown);
-  void count_losing_span(Loss loss);
+  void settle(int64_t lost, Shown shown, int64_t guaranteed_lost = 0);
+  void debit(int64_t lost, Shown shown);
+  void count_losing_span(int64_t lost);
   void charge(Offence offence, std::optional<tally::Interval> when, Shown shown = Shown::kByWaiting) {
     judgement_.charges.push_back({offence, when, shown});
   }

@@ -20,6 +20,7 @@ enum class Offence : uint8_t {
   kUndeclaredCongestion,
   kCountsLost,
   kUnreachable,
+  kSurplus,
   // What audit/account.h sees of a segment's links, and audit/hearsay.h hears from its other end.
   kTooManyOutages,
   kUsedWhileDown,
@@ -66,6 +67,7 @@ inline constexpr auto kSanctions = [] {
       {kCountsLost, kDecisive, kUnstable, kLongProbation,
        "its summaries went unanswered, and then its far end lost the counts"},
       {kUnreachable, kDecisive, kUnstable, kLongProbation, "its links fail whenever a summary is due"},
+      {kSurplus, kDecisive, kLossy, kLongProbation, "more packets come out of it than went in"},
       {kTooManyOutages, kDecisive, kUnstable, kLongProbation, "its links keep failing"},
       {kUsedWhileDown, kDecisive, kUnstable, kShortProbation,
        "packets keep arriving by a link that is said to be down"},

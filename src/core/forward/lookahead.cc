@@ -68,7 +68,7 @@ void Forwarder::take(RouterId from, Frames& frames) {
     if (frame.is_cold_at_egress)
       context_.keys.expect_cipher(frame.packet->stamp.route.ingress(), self_, frame.packet->payload.size());
   };
-  pipeline(std::span(frames), expect_slates, expect_keys, expect_cipher, [&](const Frame& frame) {
+  pipeline(std::span(frames), expect_slates, expect_keys, expect_cipher, [&](Frame& frame) {
     frame.packet ? on_packet(from, *frame.packet, frame.place) : on_report(from, frame.bytes);
   });
   if (auditor_.drains.is_watching()) show_to_drains(frames);

@@ -3,8 +3,11 @@
 namespace tallymesh::forward {
 namespace {
 
-constexpr uint8_t kRepeatsByte = 2;  // no IP packet begins with it, and no half
+constexpr uint8_t kRepeatsByte = 2;  // no IP packet begins with it
 constexpr size_t kRepeatHeader = sizeof(uint32_t) + sizeof(uint16_t);
+static_assert(wire::kFrameExcess == wire::packet_overhead(wire::kMaxRoute) -
+                                        wire::packet_overhead(limits::kOrdinaryRoute) + 1 + sizeof(BootId) +
+                                        sizeof(wire::RunId) + kRepeatHeader);
 constexpr size_t kRecentBlockBytes = 64 << 10;  // any IP packet fits
 constexpr Duration kRecentTime = 250ms;         // a notice that takes longer gains nothing on the link's failure
 // If the memory holds less than this, no notice would come in time, and to copy packets is a waste for a while.
@@ -114,7 +117,7 @@ bool Repeated::look_up(RouterId ingress, wire::RunId run, uint32_t sequence) con
 // By then the packet and all its repeats have long expired.
 void Repeated::poll() {
   if (by_ingress_.empty() || !sweeps_.due(clock_.now())) return;
-  const Instant long_ago = clock_.now() - limits::kRunIdle;
+  const Instant long_ago = clock_.now() - limits::kRunMemory;
   for (const auto& [ingress, runs] : by_ingress_.in_order())
     std::erase_if(runs, [&](const auto& one) { return one.second.latest < long_ago; });
   by_ingress_.erase_if([](const auto& one) { return one.second.empty(); });

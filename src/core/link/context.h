@@ -33,15 +33,15 @@ class Listener {
   // Only with Context::host_seals_trains.
   virtual void transmit_unsealed(const UnsealedTrain& /*train*/) {}
   // The frame's receipt will leave after this returns.
-  virtual void on_frame(RouterId from, Bytes frame, bool is_marked) = 0;
+  virtual void on_frame(RouterId from, Bytes frame, const wire::Marks& marks) = 0;
   // The same for all of a datagram's frames. False if its content ends inside one.
   virtual bool on_frames(RouterId from, Bytes content) {
-    return wire::for_each_frame(content, [&](Bytes frame, bool is_marked) { on_frame(from, frame, is_marked); });
+    return wire::for_each_frame(content, [&](Bytes frame, const wire::Marks& marks) { on_frame(from, frame, marks); });
   }
   // A frame that was queued, and for which no receipt will ever count.
-  virtual void on_given_up(Bytes frame) = 0;
+  virtual void on_given_up(Bytes frame, const wire::Marks& marks) = 0;
   // A frame that was queued, and has been dropped to make room.
-  virtual void on_overflow(Bytes frame) = 0;
+  virtual void on_overflow(Bytes frame, const wire::Marks& marks) = 0;
   // A frame for a link that is silent or down. It may yet arrive.
   virtual void on_stranded(Bytes /*frame*/) {}
   // Between two sessions a neighbour may have rebooted, or been resumed from a snapshot with its old boot id.

@@ -41,9 +41,9 @@ class Link {
   // It is in use only because it was the only way.
   bool is_up_in_doubt() const { return state_ == State::kUp && health_.doubted_bytes > 0; }
   void close(std::string_view why);
-  // A packet that it brought has expired here. If that is because this router did not run, or the link was cut, it is
-  // reset at its next poll: a long dead time would otherwise leave the loss with no failure to explain it.
-  void on_expired();
+  // A packet that it brought is too late to count. If that is because this router did not run, or the link was cut, it
+  // is reset at its next poll: a long dead time would otherwise leave the debit with no failure to explain it.
+  void on_late_packet();
   // Counts one message of a kind that a correct neighbour seldom sends. Too many close the link, and keep it closed.
   void on_waste();
   bool is_shut() const { return context_.clock.now() < shut_until_; }

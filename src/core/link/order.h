@@ -24,8 +24,8 @@ class Order {
     Buffer& packets = held_[number];
     packets.reserve(content.size());
     bytes_ += packets.capacity();
-    return wire::for_each_frame(content, [&](Bytes frame, bool is_marked) {
-      wire::is_packet(frame) ? wire::put_frame(packets, frame, is_marked) : pass_on(frame, false);
+    return wire::for_each_frame(content, [&](Bytes frame, const wire::Marks& marks) {
+      wire::is_packet(frame) ? wire::put_frame(packets, frame, marks) : pass_on(frame, marks);
     });
   }
 

@@ -79,7 +79,7 @@ class Queue {
   bool serve(Instant now, size_t room);
   void drop(const FairLines::Waiting& waiting);
   void make_room(size_t newest_load);
-  void commit(Bytes frame, size_t data_bytes, bool is_marked);
+  void commit(Bytes frame, size_t data_bytes, const wire::Marks& marks);
   void measure_load(Instant now);
 
   double bytes_per_second_;  // 0: no limit

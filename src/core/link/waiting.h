@@ -7,6 +7,7 @@
 
 #include "base/limits.h"
 #include "base/prefetch.h"
+#include "wire/marks.h"
 #include "wire/packet.h"
 
 namespace tallymesh::link {
@@ -17,20 +18,19 @@ struct Origin {
   uint8_t hops = 0;  // that a packet has come from there. One more for a report, as egresses share their line
   wire::Class traffic_class = wire::Class::kOrdinary;
   bool ecn_capable = false;
-  bool is_marked = false;  // by a queue on the way, in place of a drop
-  bool is_kept = false;    // within its floor: it waits only for its own line, and is never dropped
-  Duration patience = limits::kLongestWait;
+  wire::Marks marks{};
+  bool is_kept = false;  // within its floor: it waits only for its own line, and is never dropped
   bool is_report = false;
   bool is_rescued = false;  // counts only if it is protected
   bool is_drop_eligible = false;
   uint8_t rank = 0;
 
-  static Origin of(const wire::Stamp& stamp, size_t position, bool is_marked = false) {
+  static Origin of(const wire::Stamp& stamp, size_t position, const wire::Marks& marks = {}) {
     return {.router = stamp.route.ingress(),
             .hops = static_cast<uint8_t>(position),
             .traffic_class = stamp.traffic_class(),
             .ecn_capable = stamp.ecn_capable,
-            .is_marked = is_marked,
+            .marks = marks,
             .is_rescued = wire::is_rescued(stamp.run),
             .is_drop_eligible = wire::is_drop_eligible(stamp.sequence),
             .rank = stamp.rank};
@@ -55,7 +55,7 @@ struct Waiting {
   uint32_t load = 0;         // the room that it takes; without any it is never dropped
   uint64_t lot = 0;          // once it has been drawn
   uint64_t sent_before = 0;  // all that the link had sent by then, in bytes
-  uint64_t stale_after = 0;  // and will have sent when its patience ends
+  uint64_t stale_after = 0;  // and will have sent when it has waited too long
 };
 
 struct WaitingList {

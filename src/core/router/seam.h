@@ -8,7 +8,7 @@ namespace tallymesh {
 class Router::Parts::Seam final : Insider {
  public:
   Seam(Parts& parts, Stage& stage) : parts_(parts), stage_(stage) {
-    parts.forwarder.set_hooks({[this](const wire::Packet& packet) { return stage_.on_transit(*this, packet); },
+    parts.forwarder.set_hooks({std::bind_front(&Seam::on_transit, this),
                                [this](Bytes frame) { return stage_.on_report(*this, frame); },
                                [this](const Route& route) -> const Route& { return stage_.on_route(route); }});
     parts.auditor.tracer.set_edit(
@@ -23,6 +23,7 @@ class Router::Parts::Seam final : Insider {
   bool on_control_in(RouterId from, pb::Control& message) { return stage_.on_control_in(*this, from, message); }
 
   void poll() {
+    if (sweeps_.due(parts_.clock.now())) onward_marks_[1] = std::exchange(onward_marks_[0], {});
     stage_.on_poll(*this, parts_.clock.now());
     for (const RouterId neighbor : std::exchange(resets_, {})) {
       if (link::Link* link = parts_.links.find(neighbor)) link->close("it was reset");
@@ -30,10 +31,24 @@ class Router::Parts::Seam final : Insider {
   }
 
  private:
+  bool on_transit(const wire::Packet& packet, wire::Marks marks) {
+    marks.add_date(0);
+    if (!marks.are_plain()) onward_marks_[0][std::string(as_text(packet.stamp.bytes))] = marks;
+    return stage_.on_transit(*this, packet);
+  }
+  // A packet that the stage sends on keeps the others' dates, or those alone would give the stage away.
+  wire::Marks marks_of(const wire::Packet& packet) const {
+    for (const auto& known : onward_marks_) {
+      if (const auto found = known.find(as_text(packet.stamp.bytes)); found != known.end()) return found->second;
+    }
+    return {};
+  }
+
   bool send_frame(RouterId neighbor, Bytes frame) override {
     link::Link* link = parts_.links.find(neighbor);
     const auto packet = wire::Packet::parse(frame);
-    const link::Origin origin = packet ? link::Origin::of(packet->stamp, 0) : link::Origin{parts_.self.id()};
+    const link::Origin origin =
+        packet ? link::Origin::of(packet->stamp, 0, marks_of(*packet)) : link::Origin{parts_.self.id()};
     return link && !link->send_frame(origin, frame, packet ? packet->payload.size() : 0);
   }
   bool send_unshaped(RouterId neighbor, Bytes frames) override {
@@ -45,7 +60,7 @@ class Router::Parts::Seam final : Insider {
     return link && link->send_message(message);
   }
   void note_loss(const wire::Packet& packet, pb::Statement::Reason reason) override {
-    parts_.forwarder.note_loss(packet, static_cast<tally::PacketLog::Fate>(reason));
+    parts_.forwarder.note_loss(packet, marks_of(packet), static_cast<tally::PacketLog::Fate>(reason));
   }
   void declare_congested() override { parts_.auditor.admissions.admit(); }
   // At the next poll, as the session may be in the middle of a datagram now.
@@ -79,6 +94,8 @@ class Router::Parts::Seam final : Insider {
   Parts& parts_;
   Stage& stage_;
   std::vector<RouterId> resets_;
+  std::array<std::map<std::string, wire::Marks, std::less<>>, 2> onward_marks_;  // by stamp: the newer, and the older
+  Ticker sweeps_{limits::kOldestPacket};
 };
 
 }  // namespace tallymesh

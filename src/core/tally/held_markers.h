@@ -11,11 +11,11 @@
 
 namespace tallymesh::tally {
 
-// A packet's stamp, against the clock of the router that counts it.
+// A packet's date, against the clock of the router that counts it.
 struct Dated {
   Interval interval;
-  Duration age;          // negative if it is early
-  bool is_late = false;  // or as early
+  wire::StampTime time;
+  Duration age;  // negative if it is early
 };
 
 class HeldMarkers {

@@ -6,16 +6,15 @@ namespace tallymesh::tally {
 void IngressTallies::on_repeated(wire::RunId run, uint32_t first, uint32_t last) {
   constexpr size_t kMostRanges = 16;
   Ranges& repeated = repeated_[run];
-  repeated.add(first - (first > 0), uint64_t{last} + 1);  // the first may have had two halves
+  repeated.add(first, uint64_t{last} + 1);
   repeated.close_narrowest_gaps(kMostRanges);
 }
 
-// A packet that has lost both its halves is one loss. One that was repeated may have arrived by the other way.
+// A packet that was repeated may have arrived by the other way.
 void IngressTallies::count_loss(Run& run, uint32_t sequence, pb::Loss::Cause cause, std::optional<size_t> hop,
                                 bool is_reported) {
   const Sent& sent = run[sequence];
-  const bool follows_loss = std::exchange(last_loss_, {run.id, sequence}) == std::pair(run.id, sequence - 1);
-  if (sent.is_copy || sent.holds_repeats || (sent.is_second_half && follows_loss)) return;
+  if (sent.is_copy || sent.holds_repeats) return;
   if (const auto repeated = repeated_.find(run.id); repeated != repeated_.end())
     is_reported &= !repeated->second.contains(sequence);
   const std::span<const RouterId> route = run.route;

@@ -12,10 +12,10 @@ class Overflows {
 
   Overflows(const Context& context, const Census& census) : context_(context), census_(census) {}
 
-  // Counts for every segment in which this router is not the last.
-  void add(const wire::Stamp& stamp, size_t position);
+  // Counts for every segment in which this router is not the last. `marks` are those that it was to leave with.
+  void add(const wire::Stamp& stamp, size_t position, const wire::Marks& marks = {});
   // `segment` is in the packets' direction. For a span that is not exact, this is the most that it may have been.
-  Dropped of(const Route& segment, Span span) const;
+  Packets of(const Route& segment, Span span) const;
   bool is_exact(Span span) const { return span.first >= std::max(census_.counted_from(), census_.oldest()); }
   // Of all segments, for as far back as any is asked about.
   uint64_t total() const;
@@ -25,8 +25,8 @@ class Overflows {
 
  private:
   struct Page {
-    Dropped total;
-    HashMap<Route, Dropped> segments;  // not kept as long: an ingress can make many
+    Packets total;
+    HashMap<Route, Packets> segments;  // not kept as long: an ingress can make many
   };
 
   const Context& context_;

@@ -73,6 +73,11 @@ pb::Sample Sample::for_opening() const {
     sample.mutable_large()->Resize(static_cast<int>(entry.interval - first_), 0);
     sample.add_large(large);
   }
+  uint64_t packets = 0;
+  for (const Entry& entry : entries_) packets += entry.undated;
+  if (packets == 0) return sample;
+  for (const Entry& entry : origins_) packets += entry.arrived.packets();
+  sample.set_with_undated(packets);
   return sample;
 }
 

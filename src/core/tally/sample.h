@@ -4,6 +4,8 @@
 //
 // An opening cannot know what was lost, and has no filter. So only the end that opened can tell, and it has no
 // evidence.
+//
+// A sample also tells of undated packets (tally/dates.h), which are no evidence either.
 #pragma once
 
 #include "tally/segment.h"
@@ -18,7 +20,11 @@ void drop_prints(Entry& entry, Way way, size_t share);
 // One end's entries for the intervals of one summary.
 class Sample {
  public:
-  Sample(std::span<const Entry> entries, Interval first) : entries_(entries), first_(first) {}
+  Sample(std::span<const Entry> entries, Interval first) : entries_(entries), origins_(entries), first_(first) {}
+  Sample(Segment& segment, Span span)
+      : entries_(segment.entries_in(span)),
+        origins_(segment.entries_in(span.origin_of_undated())),
+        first_(span.first) {}
 
   pb::Sample for_opening() const;
   pb::Sample for_answer(const pb::Summary& ours, const pb::Summary& opening, const pb::Sample& theirs) const;
@@ -30,6 +36,7 @@ class Sample {
   std::vector<uint32_t> prints(Way way, uint32_t shares, const pb::Sample& upstream) const;
 
   std::span<const Entry> entries_;
+  std::span<const Entry> origins_;  // of their undated packets
   Interval first_;
 };
 

@@ -40,8 +40,7 @@ struct alignas(2 * kCacheLine) Slate {
 
   SegmentKey key = 0;
   Heading heading;
-  uint16_t packets = 0;  // like the other counts, since it was last posted
-  uint16_t on_long_routes = 0;
+  uint16_t packets = 0;        // like the other counts, since it was last posted
   Segment* segment = nullptr;  // null while the slate is free
   Entry::ShareKey share_key{};
   std::array<Share, limits::kShares> shares{};  // of its class

@@ -14,8 +14,7 @@ constexpr int kMostBins = 13;
 constexpr uint8_t kSawFull = 32;
 constexpr uint8_t kFirstKeys = 64;
 constexpr uint8_t kShortAfter = 128;
-constexpr uint8_t kOnLongRoutes = 128;
-static_assert((kMostIntervals + 1) * (kMostBins + 1) <= kOnLongRoutes);
+static_assert((kMostIntervals + 1) * (kMostBins + 1) <= UINT8_MAX);
 
 // A Summary on the stack: a fresh block of the heap would miss the cache.
 class ScratchSummary {
@@ -39,25 +38,22 @@ void pack_count(Buffer& out, pb::Summary::Count& count) {
   const int intervals = count.by_interval_size();
   if (bins > kMostBins || intervals > kMostIntervals || count.sums_size() != (intervals > 0 ? bins : 0))
     return out.push_back(0);
-  out.push_back(((kMostIntervals + 1) * bins + intervals) | (count.on_long_routes() > 0 ? kOnLongRoutes : 0));
+  out.push_back((kMostIntervals + 1) * bins + intervals);
   for (const uint32_t packets : count.packets()) put_varint(out, packets);
   for (const uint32_t packets : count.by_interval()) put_varint(out, packets);
   for (const uint32_t sum : count.sums()) put(out, sum);
-  if (count.on_long_routes() > 0) put_varint(out, count.on_long_routes());
   count.clear_packets();
   count.clear_by_interval();
   count.clear_sums();
-  count.clear_on_long_routes();
 }
 
 void unpack_count(Reader& reader, pb::Summary::Count& count) {
   const auto sizes = reader.get<uint8_t>();
-  const int bins = sizes % kOnLongRoutes / (kMostIntervals + 1);
-  const int intervals = sizes % kOnLongRoutes % (kMostIntervals + 1);
+  const int bins = sizes / (kMostIntervals + 1);
+  const int intervals = sizes % (kMostIntervals + 1);
   for (int bin = 0; bin < bins; ++bin) count.add_packets(reader.varint());
   for (int interval = 0; interval < intervals; ++interval) count.add_by_interval(reader.varint());
   for (int bin = 0; intervals > 0 && bin < bins; ++bin) count.add_sums(reader.get<uint32_t>());
-  if (sizes & kOnLongRoutes) count.set_on_long_routes(reader.varint());
 }
 
 // Likewise.

@@ -4,8 +4,8 @@
 //   signature (64) | tag (8) | shape (1) | route | first (4) | after (1), if flagged | sent | arrived | the rest
 //   shape:     from the lowest bit: routers - 3 (2 bits), intervals - 1 (3 bits), saw_full, every generation is 1,
 //              `after` has one byte
-//   a count:   9 x bins + intervals, and 128 with on_long_routes (1) | packets in each bin | by_interval
-//              | sums (4 each), unless it has no intervals | on_long_routes
+//   a count:   9 x bins + intervals (1) | packets in each bin | by_interval
+//              | sums (4 each), unless it has no intervals
 //   the rest:  a Summary with all other fields
 #pragma once
 
