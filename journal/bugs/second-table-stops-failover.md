@@ -1,10 +1,20 @@
-# second-table-stops-failover
+# second-table-stops-failover: a multipath route stayed on a dead egress that another table had too
 
-**State:** not reached.
-**Known issue:** A multipath route does not leave a dead egress if another table reaches the same addresses by that egress alone.
+**State:** partly fixed; the rest was not reached.
+**Known issue:** A multipath route does not leave a dead egress that another table has too, if a policy rule asks about more than addresses, marks and the incoming device.
 
-**How it showed.** A tester showed it on real routers, with a control that passes.
+**How it showed.** Found by a tester. The main table led by b and c, and a tenant's by b alone. 15 s after b's death, flows of the main table were still lost.
 
-**Cause.** `TableChoice::common_to_those_taken` counts both tables as taken, and keeps only what they share.
+**Cause.** The kernel notes only the next hop that a packet took. Both tables had that one, so only what they share was known to be right.
 
-**Test.** [The tester's script](../../tests/finds/clients/second-table-stops-failover) is expected to fail. It has the steps.
+**Fix.** From the first such packet on, the kernel also notes what its rules saw: the source before translation, the mark and the incoming device. `tallyd` asks it which table it would choose for those, and adds that table's other next hops, after the shared ones.
+Where that cannot be told, the packet keeps only the shared ones, as before. So it is if packets that look alike have had two origins within a second, or if a mark has changed since they were routed.
+
+**Tried.** Rules on users. `meta skuid` gives the user who made the socket, and the rules go by its owner. After `fchown` the two differ, and 24 of 24 flows of the tenant came out at the other site.
+One map from a flow to its whole origin: nft 1.0.6 aborts on a key or a value of over 16 bytes, and `nft list ruleset` on a set with a key of five parts.
+
+**To try.** Note ports and TOS as they were routed, and pass them with the question.
+
+**Test.** [test_tables_fail_over.py](../../tests/e2e/test_tables_fail_over.py), in both families: by source, device and mark, either way round, through NAT, and for the host's own programs. Its last test, with a rule on ports, is expected to fail.
+
+**Cost.** Only on a host whose tables overlap like this. There each packet into the mesh renews some twenty more notes in the kernel, and each of the overlapping ones costs six more questions. Neither was timed.

@@ -40,12 +40,23 @@ void LockedTable::add(const std::string& set, const std::vector<Buffer>& keys) {
 void LockedTable::clear(const std::string& set) { change({about_elements(NFT_MSG_DELSETELEM, set)}); }
 
 // The kernel has answered, with the element or with an error, by the time that send() returns.
-std::optional<bool> LockedTable::has(const std::string& set, const Buffer& key) const {
-  const std::unique_lock lock(mutex_, std::try_to_lock);
+// The lock is not held if the question could not be sent.
+std::unique_lock<std::mutex> LockedTable::ask_for(const std::string& set, const Buffer& key) const {
+  std::unique_lock lock(mutex_, std::try_to_lock);
   const Buffer question = about_elements(NFT_MSG_GETSETELEM, set, key).about(name_);
-  if (!lock || ::send(owner_.get(), question.data(), question.size(), MSG_DONTWAIT) < 0) return std::nullopt;
-  const int error = take_answer(owner_).value_or(EAGAIN);
+  if (lock && ::send(owner_.get(), question.data(), question.size(), MSG_DONTWAIT) < 0) lock.unlock();
+  return lock;
+}
+
+std::optional<bool> LockedTable::has(const std::string& set, const Buffer& key) const {
+  const auto lock = ask_for(set, key);
+  const int error = lock ? take_answer(owner_).value_or(EAGAIN) : EAGAIN;
   return error == 0 || error == ENOENT ? std::optional(error == 0) : std::nullopt;
+}
+
+std::optional<Buffer> LockedTable::value(const std::string& map, const Buffer& key) const {
+  const auto lock = ask_for(map, key);
+  return lock ? take_value(owner_) : std::nullopt;
 }
 
 void LockedTable::change(const std::vector<NftMessage>& messages) {

@@ -12,7 +12,7 @@
 
 namespace tallymesh {
 
-// It waits for the kernel's locks, and throws std::runtime_error. All is for one thread, but has().
+// It waits for the kernel's locks, and throws std::runtime_error. All is for one thread, but has() and value().
 class LockedTable {
  public:
   // Errors say that `purpose` could not be done.
@@ -31,8 +31,11 @@ class LockedTable {
   void clear(const std::string& set);
   // One question to the kernel, which never waits or throws. Empty if it cannot be asked now.
   std::optional<bool> has(const std::string& set, const Buffer& key) const;
+  // The same of a map. It is also empty if there is no such element.
+  std::optional<Buffer> value(const std::string& map, const Buffer& key) const;
 
  private:
+  std::unique_lock<std::mutex> ask_for(const std::string& set, const Buffer& key) const;
   void change(const std::vector<NftMessage>& messages);
 
   std::string name_;

@@ -86,17 +86,19 @@ std::set<unsigned> devices_of(Ways ways) {
 }
 
 template <typename Read>
-auto ask_for_route(const wire::Address& destination, const wire::Address& source, unsigned flags, const Read& read) {
+auto ask_for_route(const wire::Address& destination, const Origin& origin, unsigned flags, const Read& read) {
   const bool is_ipv4 = wire::is_ipv4(destination);
   Buffer bytes(8 << 10);
   nlmsghdr* request = begin_request(bytes, RTM_GETROUTE, 0);
   auto& header = *static_cast<rtmsg*>(mnl_nlmsg_put_extra_header(request, sizeof(rtmsg)));
   header.rtm_family = is_ipv4 ? AF_INET : AF_INET6;
   header.rtm_flags = flags;
-  for (const auto& [type, address] : {std::pair{RTA_DST, &destination}, {RTA_SRC, &source}}) {
+  for (const auto& [type, address] : {std::pair{RTA_DST, &destination}, {RTA_SRC, &origin.source}}) {
     const Bytes value = Bytes(*address).last(is_ipv4 ? 4 : 16);
     mnl_attr_put(request, type, value.size(), value.data());
   }
+  if (origin.mark != 0) mnl_attr_put_u32(request, RTA_MARK, origin.mark);
+  if (origin.device != 0) mnl_attr_put_u32(request, RTA_IIF, origin.device);
   return exchange_with_kernel(bytes).empty() ? decltype(read(*request))() : read(*request);
 }
 
@@ -196,13 +198,17 @@ std::optional<PlainRoute> route_towards(const wire::Address& destination) {
   return ask_for_route(destination, {}, RTM_F_FIB_MATCH, prefix_and_metric_in);
 }
 
+std::optional<uint32_t> table_towards(const wire::Address& destination, const Origin& origin) {
+  return ask_for_route(destination, origin, wire::is_ipv4(destination) ? RTM_F_LOOKUP_TABLE : 0, table_in);
+}
+
 unsigned device_towards(const wire::Address& destination, const wire::Address& source) {
-  const std::set<unsigned> devices = ask_for_route(destination, source, 0, devices_in);
+  const std::set<unsigned> devices = ask_for_route(destination, {source}, 0, devices_in);
   return devices.empty() ? 0 : *devices.begin();
 }
 
 std::set<unsigned> all_devices_towards(const wire::Address& destination, const wire::Address& source) {
-  return ask_for_route(destination, source, RTM_F_FIB_MATCH, devices_in);
+  return ask_for_route(destination, {source}, RTM_F_FIB_MATCH, devices_in);
 }
 
 }  // namespace tallymesh

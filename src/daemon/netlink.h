@@ -41,6 +41,14 @@ void remove_route(unsigned device, const PlainRoute& route);
 
 // The prefix and metric of the route by which this host would now send there. Empty if it would not.
 std::optional<PlainRoute> route_towards(const wire::Address& destination);
+// What policy rules see of a packet, beside its destination.
+struct Origin {
+  wire::Address source{};
+  uint32_t mark = 0;
+  unsigned device = 0;  // that it came in by, unless this host has sent it
+};
+// The table by which this host would now route it. Empty if none would.
+std::optional<uint32_t> table_towards(const wire::Address& destination, const Origin& origin);
 // The index of the device by which this host would now send there, or 0. A source of zeros is left to the kernel.
 // It takes no lock.
 unsigned device_towards(const wire::Address& destination, const wire::Address& source);

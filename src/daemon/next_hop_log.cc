@@ -94,6 +94,7 @@ Descriptor follow_rule_changes() {
 NextHopLog::NextHopLog(const std::string& tun, unsigned device)
     : device_(device),
       table_("next_hops_" + tun + "_locked", "have the kernel note its next hops into " + tun),
+      origins_(tun, device),
       rule_changes_(follow_rule_changes()),
       wake_(checked(::eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "make an eventfd")),
       thread_(std::bind_front(&NextHopLog::follow, this)) {}
@@ -134,6 +135,13 @@ std::optional<bool> NextHopLog::has(const Key& key, const wire::Address& next_ho
 
 std::optional<bool> NextHopLog::has_moved(const Key& key) const { return table_.has("moved_" + key.kind, key.bytes); }
 
+std::optional<uint32_t> NextHopLog::table_of(Bytes packet, const wire::IpHeader& header) {
+  if (!do_origins_decide_) return std::nullopt;
+  if (!wants_origins_.exchange(true)) ::eventfd_write(wake_.get(), 1);
+  const auto origin = origins_.of(packet, header, noted_ports(packet, wire::is_ipv4(header.source)), oldest_packet_);
+  return origin ? table_towards(header.destination, *origin) : std::nullopt;
+}
+
 bool NextHopLog::has_every_note() const {
   const Instant since = oldest_packet_;
   return since >= kept_since_.load() && read_clock() - since < kNoteLife;
@@ -146,13 +154,15 @@ void NextHopLog::follow(const std::stop_token& stop) {
     try {
       read_rules();
       keep(has_other_tables_ || last_policy_.load() == Instant::max());
+      if (!has_other_tables_ || !do_origins_decide_) wants_origins_ = false;
+      origins_.keep(wants_origins_);
       is_failing = false;
     } catch (const std::runtime_error& error) {
       if (!std::exchange(is_failing, true))
         write_log(LogLevel::err, {{"event", "next_hops_unknown"}, {"detail", error.what()}});
     }
     std::array<pollfd, 2> inputs{{{wake_.get(), POLLIN}, {rule_changes_.get(), POLLIN}}};
-    ::poll(inputs.data(), inputs.size(), is_failing ? kLogRetryMilliseconds : -1);
+    ::poll(inputs.data(), inputs.size(), is_failing || wants_origins_ ? kLogRetryMilliseconds : -1);
     eventfd_t wakings = 0;
     ::eventfd_read(wake_.get(), &wakings);
   }
@@ -168,7 +178,13 @@ void NextHopLog::read_rules() {
   for (ssize_t size = 0; (size = ::recv(rule_changes_.get(), bytes.data(), bytes.size(), 0)) > 0 || errno == ENOBUFS;)
     size < 0 ? void(has_any = true) : void(visit_messages(Bytes(bytes).first(size), look));
   if (std::exchange(has_any, false)) last_policy_ = Instant::max();
-  dump_from_kernel(RTM_GETRULE, sizeof(rtmsg), look, "read the kernel's policy rules");
+  bool asks_more = false;
+  const auto look_closer = [&](const nlmsghdr& message) {
+    look(message);
+    asks_more |= is_rule_on_more_than_origin(message);
+  };
+  dump_from_kernel(RTM_GETRULE, sizeof(rtmsg), look_closer, "read the kernel's policy rules");
+  do_origins_decide_ = !asks_more;
   last_policy_ = has_any ? Instant::max() : std::min(last_policy_.load(), read_clock());
   is_reading_rules_ = false;
 }

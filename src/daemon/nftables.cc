@@ -97,7 +97,7 @@ std::vector<NftMessage> read_contents(const Descriptor& socket, const std::strin
   add({NFT_MSG_GETCHAIN}, {NFTA_CHAIN_NAME, NFTA_CHAIN_HOOK, NFTA_CHAIN_POLICY, NFTA_CHAIN_TYPE});
   for (NftMessage& set : list_in(socket, table, {NFT_MSG_GETSET},
                                  {NFTA_SET_NAME, NFTA_SET_FLAGS, NFTA_SET_KEY_TYPE, NFTA_SET_KEY_LEN, NFTA_SET_DESC,
-                                  NFTA_SET_TIMEOUT, NFTA_SET_USERDATA},
+                                  NFTA_SET_DATA_TYPE, NFTA_SET_DATA_LEN, NFTA_SET_TIMEOUT, NFTA_SET_USERDATA},
                                  what)) {
     add_bytes(set.attributes, nft_number(NFTA_SET_ID, all.size()));
     all.push_back(set);
@@ -138,6 +138,20 @@ std::optional<int> take_answer(const Descriptor& socket) {
     if (errno != ENOBUFS) return std::nullopt;  // which comes before the answers that had room
   }
   return answer.header.nlmsg_type == NLMSG_ERROR ? -answer.error : 0;
+}
+
+std::optional<Buffer> take_value(const Descriptor& socket) {
+  alignas(nlmsghdr) std::array<uint8_t, 1024> bytes;
+  const ssize_t size = ::recv(socket.get(), bytes.data(), bytes.size(), MSG_DONTWAIT);
+  std::optional<Buffer> value;
+  visit_messages(Bytes(bytes).first(std::max<ssize_t>(size, 0)), [&](const nlmsghdr& message) {
+    Bytes nest = payload_after(message, sizeof(nfgenmsg));
+    for (const int inner :
+         std::array<int, 4>{NFTA_SET_ELEM_LIST_ELEMENTS, NFTA_LIST_ELEM, NFTA_SET_ELEM_DATA, NFTA_DATA_VALUE})
+      nest = value_of(nest, inner);
+    value.emplace(nest.begin(), nest.end());
+  });
+  return value;
 }
 
 // nft would list a plain index as a name, and refuse that saved ruleset while no device has the name, as at boot.

@@ -24,6 +24,8 @@ NftMessage about_elements(uint16_t type, const std::string& set, Bytes key = {})
 
 // Takes the next answer from the socket, and returns its errno, or 0. Empty if none waits.
 std::optional<int> take_answer(const Descriptor& socket);
+// The same for an element of a map. Empty if the answer is an error.
+std::optional<Buffer> take_value(const Descriptor& socket);
 
 // What follows `iif` or `oif` in a rule for the devices with these indexes, whatever they are named later.
 std::string is_one_of(const std::set<unsigned>& devices);

@@ -240,6 +240,31 @@ bool is_rule_for_other_table(const nlmsghdr& message) {
   return is_unicast && rule.action == FR_ACT_TO_TBL && rule.table < RT_TABLE_DEFAULT;  // 252 for all over 255
 }
 
+bool is_rule_on_more_than_origin(const nlmsghdr& message) {
+  constexpr std::array kPlain{FRA_DST,
+                              FRA_SRC,
+                              FRA_IIFNAME,
+                              FRA_FWMARK,
+                              FRA_FWMASK,
+                              FRA_GOTO,
+                              FRA_PRIORITY,
+                              FRA_FLOW,
+                              FRA_TABLE,
+                              FRA_SUPPRESS_IFGROUP,
+                              FRA_SUPPRESS_PREFIXLEN,
+                              FRA_PAD,
+                              FRA_PROTOCOL};
+  bool is_plain = header_of<fib_rule_hdr>(message).tos == 0;
+  visit_attributes(payload_after(message, sizeof(fib_rule_hdr)),
+                   [&](uint16_t type, Bytes) { is_plain &= std::ranges::count(kPlain, type) > 0; });
+  return !is_plain;
+}
+
+std::optional<uint32_t> table_in(const nlmsghdr& message) {
+  if (!is_about_route(message)) return std::nullopt;
+  return Attributes(message, sizeof(rtmsg)).number(RTA_TABLE);
+}
+
 Ways ways_in(const nlmsghdr& message) {
   Ways ways;
   if (message.nlmsg_type == RTM_NEWROUTE) {

@@ -32,6 +32,12 @@ std::optional<wire::Address> place_in_ipv6_dump(const nlmsghdr& message);
 // Of a policy rule: whether it leads to a table that a host has none for by default.
 bool is_rule_for_other_table(const nlmsghdr& message);
 
+// Whether it asks about more than a packet's addresses, mark and incoming device.
+bool is_rule_on_more_than_origin(const nlmsghdr& message);
+
+// Of a route.
+std::optional<uint32_t> table_in(const nlmsghdr& message);
+
 // What a route or a nexthop object leads to.
 struct Ways {
   std::set<unsigned> devices;

@@ -42,6 +42,7 @@ bool TableChoice::choose(Instant now, Bytes packet, uint64_t read) {
       if (!may_have_unknown_hop) chosen_ = common_to_those_taken(key, answers);
       if (!chosen_.empty()) break;
     }
+    if (!chosen_.empty()) add_fallbacks(packet, answers);
     const bool is_noted = log_.has_every_note();
     if (chosen_.empty() || !is_noted) {
       chosen_.clear();
@@ -74,6 +75,22 @@ wire::NextHops TableChoice::common_to_those_taken(const NextHopLog::Key& key,
     common->erase(std::remove_if(common->begin(), common->end(), is_missing), common->end());
   }
   return common.value_or(wire::NextHops());
+}
+
+// Its own table may have more next hops than those that are right by any. They come last, so that no flow moves while
+// its egress works.
+void TableChoice::add_fallbacks(Bytes packet, const KernelRoutes::Answers& answers) {
+  const auto has_more = [this](const wire::NextHops& hops) {
+    const auto is_there = [&](const wire::Address& hop) { return std::ranges::count(hops, hop) > 0; };
+    return hops.size() > chosen_.size() && std::ranges::all_of(chosen_, is_there);
+  };
+  if (std::ranges::none_of(answers, has_more)) return;
+  const auto table = log_.table_of(packet, admitted_);
+  const wire::NextHops own = table ? routes_.answer_of(*table, admitted_) : wire::NextHops();
+  if (!has_more(own)) return;
+  for (const wire::Address& hop : own) {
+    if (std::ranges::count(chosen_, hop) == 0) chosen_.push_back(hop);
+  }
 }
 
 void TableChoice::raise_alarm(Instant now, const wire::IpHeader& header) {

@@ -40,6 +40,7 @@ class TableChoice {
   bool choose(Instant now, Bytes packet, uint64_t read);
   bool may_be_older_than_a_change(uint64_t read);
   wire::NextHops common_to_those_taken(const NextHopLog::Key& key, const KernelRoutes::Answers& answers) const;
+  void add_fallbacks(Bytes packet, const KernelRoutes::Answers& answers);
   void raise_alarm(Instant now, const wire::IpHeader& header);
 
   KernelRoutes& routes_;

@@ -40,7 +40,6 @@ std::vector<Endpoint> far_ends_of_bundles(const DaemonConfig& config);
 struct FirewallPolicy {
   explicit FirewallPolicy(const DaemonConfig& config)
       : tun(config.tun),
-        prefixes(certified_prefixes(config)),
         listen(config.listen),
         neighbors(config.neighbors),
         sources(config.sources),
@@ -50,7 +49,6 @@ struct FirewallPolicy {
         longest_silence(limits::kMostDeadTimes * std::max(config.router.dead_time, limits::kIdleDeadTime)) {}
 
   std::string tun;
-  std::vector<wire::Prefix> prefixes;
   Endpoint listen;
   std::map<std::string, Endpoint> neighbors;
   std::map<std::string, wire::Address> sources;

@@ -1,0 +1,105 @@
+"""One table leads by red and blue, and another by blue alone. Blue dies: the first table's flows go on, and only they."""
+import contextlib
+import socket
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+from known_bug import known_bug
+from namespaces import Host, eventually, needs_root
+from plain_mesh import Mesh
+from test_routing_tables import TO_BLUE, Sites
+
+pytestmark = needs_root
+FLOWS = 32  # so that the kernel does not hash them all to red
+BOTH = "route replace {P} nexthop via {RED} nexthop via {BLUE}"
+
+
+class WithoutBlue(Sites):
+    def ip(self, *commands: str) -> None:
+        self.change(*commands)
+        for verb, egress in (("add", "red"), ("delete", None)):
+            self.a.host.run(f"ip route {verb} 192.0.2.1 via {self.mesh['red'].address}")
+            eventually(lambda: self.a.egress_for("192.0.2.1") == egress, "the router to follow")
+
+
+@pytest.fixture(scope="module")
+def bereft(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Sites]:
+    folder: Path = tmp_path_factory.mktemp("mesh")
+    with Mesh(folder, {"a-red": 1, "a-blue": 1}) as mesh:
+        sites = WithoutBlue(mesh)
+        sites.a.host.run("sysctl -qw net.ipv{4,6}.fib_multipath_hash_policy=1")
+        mesh.start()
+        mesh["blue"].kill()
+        eventually(lambda: sites.a.status()["reachable_routers"] == 2, "a to miss blue")
+        yield sites
+
+
+@pytest.fixture(params=[4, 6])
+def sites(request: pytest.FixtureRequest, bereft: Sites) -> Iterator[Sites]:
+    bereft.begin(request.param)
+    yield bereft
+    bereft.end()
+    eventually(lambda: "origins" not in bereft.a.host.run("nft list tables"), "the kernel to be spared its notes")
+
+
+def flows_at_red(sites: Sites, senders: dict[str, Host], wanted: str, rounds: int = 3000) -> dict[str, int]:
+    """How many of each sender's flows have come out, once all of the wanted one's have in one round."""
+    arrived: set[tuple[str, str]] = set()
+    with contextlib.ExitStack() as stack:
+        flows = {f"{name} {number}": stack.enter_context(host.socket(sites.family, socket.SOCK_DGRAM))
+                 for name, host in senders.items() for number in range(FLOWS)}
+        for flow, out in flows.items():
+            out.bind((sites.words["A"] if senders[flow.split()[0]] is sites.a.host else "", 0))
+            out.setsockopt(socket.SOL_SOCKET, socket.SO_MARK, 7 if flow.startswith("blue") else 0)
+        for _ in range(rounds):
+            arrived = {one for one in arrived if one[0] != wanted}
+            for flow, out in flows.items():
+                out.sendto(flow.encode(), (sites.words["TO"], 9000))
+            while waiting := sites.waiting():
+                name, number = waiting[0].recv(100).decode().split()
+                arrived.add((name, number))
+            if sum(name == wanted for name, _ in arrived) == FLOWS:
+                break
+    return {name: sum(name == sender for sender, _ in arrived) for name in senders}
+
+
+@pytest.mark.parametrize("selector", ["from {SENDER}", "iif from-blue", "fwmark 7"])
+def test_the_main_tables_flows_fail_over_and_the_other_tables_do_not(sites: Sites, selector: str) -> None:
+    sites.nft("filter hook prerouting priority mangle", "iifname from-blue meta mark set 7")
+    sites.ip(BOTH, TO_BLUE, f"rule add pref 100 {selector} table 1020")
+    assert flows_at_red(sites, sites.senders, "red") == {"red": FLOWS, "blue": 0}
+    sites.a.host.run("(echo flush ruleset; nft list ruleset) | nft -f -")  # with the notes in it
+
+
+def test_so_it_is_the_other_way_round(sites: Sites) -> None:
+    sites.ip(BOTH.replace("{P}", "{P} table 1020"), "route replace {P} via {BLUE}", "rule add pref 100 iif from-blue table 1020")
+    assert flows_at_red(sites, sites.senders, "blue") == {"red": 0, "blue": FLOWS}
+
+
+def test_so_it_is_for_the_hosts_own_programs(sites: Sites) -> None:
+    sites.ip(BOTH, TO_BLUE, "rule add pref 100 fwmark 7 table 1020")
+    assert flows_at_red(sites, {"red": sites.a.host, "blue": sites.a.host}, "red") == {"red": FLOWS, "blue": 0}
+    sites.a.host.run("(echo flush ruleset; nft list ruleset) | nft -f -")
+
+
+def test_so_it_is_when_all_sources_are_translated_to_one(sites: Sites) -> None:
+    sites.nft("nat hook postrouting priority srcnat", "{ip} daddr {P} snat {ip} to {NAT}")
+    sites.ip(BOTH, TO_BLUE, "rule add pref 100 from {SENDER} table 1020")
+    assert flows_at_red(sites, sites.senders, "red") == {"red": FLOWS, "blue": 0}
+    sites.a.host.run("(echo flush ruleset; nft list ruleset) | nft -f -")
+
+
+def test_a_mark_that_is_cleared_after_routing_passes_no_flow_for_the_main_tables(sites: Sites) -> None:
+    sites.nft("filter hook prerouting priority mangle", "iifname from-blue meta mark set 7")
+    sites.a.host.run("nft 'table inet host { chain d { type filter hook forward priority 0; meta mark set 0; }; }'")
+    sites.ip(BOTH, TO_BLUE, "rule add pref 100 fwmark 7 table 1020")
+    assert flows_at_red(sites, sites.senders, "red") == {"red": FLOWS, "blue": 0}
+
+
+def test_they_fail_over_beside_a_rule_on_ports(sites: Sites) -> None:
+    sites.ip(BOTH, TO_BLUE, "rule add pref 100 iif from-blue dport 9000 table 1020")
+    arrived = flows_at_red(sites, sites.senders, "red", rounds=100)
+    assert arrived["blue"] == 0
+    with known_bug("second-table-stops-failover"):
+        assert arrived["red"] == FLOWS
