@@ -10,7 +10,7 @@ QUIET = {"stdout": subprocess.DEVNULL, "stderr": subprocess.DEVNULL}
 
 
 class Frr:
-    def __init__(self, router, peers, preference):
+    def __init__(self, router, peers, preference, names_source=False):
         self.host, self.temporary = router.host, tempfile.TemporaryDirectory()  # FRR's user must be able to reach it
         self.folder = Path(self.temporary.name)
         shutil.chown(self.folder, "frr", "frr")
@@ -21,7 +21,10 @@ class Frr:
                 lines += [f"neighbor {peer} {line}" for line in ("remote-as internal", "timers connect 1")]
                 lines += [f"neighbor {peer} update-source {getattr(router, address)}"]
                 lines += [f"address-family {family} unicast", f"neighbor {peer} activate", "exit-address-family"]
-        self.start("zebra", [])
+        sources = []
+        for family, address in (("ip", router.address), ("ipv6", router.address6)) if names_source else ():
+            sources += [f"route-map {family} permit 1", f"set src {address}", "exit", f"{family} protocol bgp route-map {family}"]
+        self.start("zebra", sources)
         self.start("bgpd", lines)
 
     def start(self, name, lines):
@@ -42,15 +45,16 @@ class Frr:
 
 
 class Bird:
-    def __init__(self, router, peers, preference):
+    def __init__(self, router, peers, preference, names_source=False):
         self.host, self.folder, self.prefixes = router.host, router.folder, set()
         self.fixed = f"router id {router.address}; protocol device {{}}\n"
         for family, address, mesh in (("ipv4", "address", "10.0.0.0/8"), ("ipv6", "address6", "2001:db8::/32")):
+            source = f"krt_prefsrc = {getattr(router, address)};" if names_source else ""
             # Left to itself, BIRD names only the device of a point-to-point link, and not the next hop.
             self.fixed += f"""protocol static {{ {family}; route {mesh} via "tally0"; }}
                 protocol kernel {{ {family} {{ export filter {{
                     if source != RTS_BGP then reject;
-                    if ifname = "tally0" then {{ onlink = true; gw = bgp_next_hop; }}
+                    if ifname = "tally0" then {{ onlink = true; gw = bgp_next_hop; {source} }}
                     accept; }}; }}; }}\n"""
             for peer in (getattr(peer, address) for peer in peers):
                 self.fixed += f"""protocol bgp {{
