@@ -23,7 +23,8 @@ class Frr:
                 lines += [f"address-family {family} unicast", f"neighbor {peer} activate", "exit-address-family"]
         sources = []
         for family, address in (("ip", router.address), ("ipv6", router.address6)) if names_source else ():
-            sources += [f"route-map {family} permit 1", f"set src {address}", "exit", f"{family} protocol bgp route-map {family}"]
+            sources += [f"route-map {family} permit 1", f"set src {address}", "exit"]
+            sources += [f"{family} protocol bgp route-map {family}"]
         self.start("zebra", sources)
         self.start("bgpd", lines)
 

@@ -6,7 +6,6 @@ from collections.abc import Callable
 from pathlib import Path
 
 import pytest
-from known_bug import known_bug
 from labs import tally
 from namespaces import eventually, needs_root
 from plain_mesh import Mesh, Router, Stream
@@ -182,7 +181,9 @@ def test_an_egress_lays_no_drop_to_its_customer_whose_prefix_covers_the_sender(t
 
 
 @pytest.mark.parametrize("prefix, named", [("203.0.113.0/25", 50), ("203.0.0.0/8", 0)])
-def test_of_a_source_that_is_certified_to_nobody_it_goes_by_its_hosts_route(tmp_path: Path, prefix: str, named: int) -> None:
+def test_of_a_source_that_is_certified_to_nobody_it_goes_by_its_hosts_route(
+    tmp_path: Path, prefix: str, named: int
+) -> None:
     with Mesh(tmp_path, {"a-z": 1, "z-n": 1}, dead_time_ms=2000) as mesh:
         a, z, _ = mesh
         mesh.entry("z")["settings"] = {"customers": {"acme": [prefix]}}

@@ -170,7 +170,8 @@ class Edge:
     def forbidden_packets_that_pass(self) -> dict[str, int]:
         """c sends them: one kind in b's name to a's host, and one that a would forward onto a wire."""
         passed = {}
-        for what, hook, source, destination in (("spoofed", "input", "B", "A"), ("onto a wire", "postrouting", "FAR", "UNDERLAY")):
+        for what, hook, source, destination in (("spoofed", "input", "B", "A"),
+                                                ("onto a wire", "postrouting", "FAR", "UNDERLAY")):
             count = tally(self.a.host, hook, "udp dport 4784")
             for words in FAMILIES:
                 send_through(self.a, self.c, udp(words[source], words[destination]))

@@ -28,7 +28,9 @@ def own_routes(router: Router) -> str:
 
 @pytest.mark.parametrize("prefix, address, gateway", [("0.0.0.0/0", "203.0.113.9", "198.18.1.2"),
                                                       ("3fff::/32", "3fff::9", "fe80::2 to-b")])
-def test_a_route_of_frr_to_the_same_prefix_wins_even_a_floating_one(pair: Mesh, prefix: str, address: str, gateway: str) -> None:
+def test_a_route_of_frr_to_the_same_prefix_wins_even_a_floating_one(
+    pair: Mesh, prefix: str, address: str, gateway: str
+) -> None:
     a, _ = pair
     pair.entry("a")["settings"] = {"routes": [prefix]}
     pair.start()
@@ -73,7 +75,8 @@ def test_frr_gives_a_customer_the_next_hop_of_the_customers_own_device(pair: Mes
     customer = Router("customer", 9, tmp_path)
     pair.other_hosts.append(customer.host)
     a.host.run("ip address flush lo scope global; ip address add 2001:db8:ffff::1/64 dev to-b")
-    a.host.cable("vlan10", [f"{a.address}/24", f"{a.address6}/64"], customer.host, "up0", ["10.1.0.2/24", "2001:db8:1::2/64"])
+    a.host.cable("vlan10", [f"{a.address}/24", f"{a.address6}/64"], customer.host, "up0",
+                 ["10.1.0.2/24", "2001:db8:1::2/64"])
     customer.address, customer.address6 = "10.1.0.2", "2001:db8:1::2"
     pair.start()
     speaker, listener = Frr(a, [customer], 100), Frr(customer, [a], 100)
@@ -83,7 +86,8 @@ def test_frr_gives_a_customer_the_next_hop_of_the_customers_own_device(pair: Mes
 
 
 ANYCAST = {"plain": "10.0.0.53/32 dev lo", "of host scope": "10.0.0.53/32 dev lo scope host",
-           "plain ipv6": "2001:db8:2:1::53/128 dev lo nodad", "deprecated": "2001:db8:2:1::53/128 dev lo nodad preferred_lft 0"}
+           "plain ipv6": "2001:db8:2:1::53/128 dev lo nodad",
+           "deprecated": "2001:db8:2:1::53/128 dev lo nodad preferred_lft 0"}
 
 
 @pytest.mark.parametrize("kind", ANYCAST)
@@ -94,8 +98,9 @@ def test_the_host_does_not_send_from_an_address_that_another_router_has_too(pair
     for router in pair:
         router.prefixes.append(anycast)
     a.host.run("ip address flush lo scope global; ip link add port up type veth peer name plug; ip link set plug up")
-    a.host.run(f"ip address add {own} dev port; ip address add 2001:db8:ffff::1 dev to-b; ip address add {ANYCAST[kind]}")
-    b.host.run(f"ip address add {ANYCAST[kind]}")
+    a.host.run(f"ip address add {own} dev port; ip address add 2001:db8:ffff::1 dev to-b")
+    for router in pair:
+        router.host.run(f"ip address add {ANYCAST[kind]}")
     pair.start()
     eventually(lambda: f"src {own} " in way(a, far) and f"src {own} " in own_routes(a), "the source")
     a.host.run(f"ping -c 1 -i 0.1 -w 30 {far}")

@@ -1,4 +1,4 @@
-"""One table leads by red and blue, and another by blue alone. Blue dies: the first table's flows go on, and only they."""
+"""One table leads by red and blue, and another by blue alone. Blue dies, and only the first table's flows go on."""
 import contextlib
 import socket
 from collections.abc import Iterator
@@ -73,7 +73,8 @@ def test_the_main_tables_flows_fail_over_and_the_other_tables_do_not(sites: Site
 
 
 def test_so_it_is_the_other_way_round(sites: Sites) -> None:
-    sites.ip(BOTH.replace("{P}", "{P} table 1020"), "route replace {P} via {BLUE}", "rule add pref 100 iif from-blue table 1020")
+    sites.ip(BOTH.replace("{P}", "{P} table 1020"), "route replace {P} via {BLUE}",
+             "rule add pref 100 iif from-blue table 1020")
     assert flows_at_red(sites, sites.senders, "blue") == {"red": 0, "blue": FLOWS}
 
 

@@ -143,7 +143,7 @@ def test_nor_does_it_if_its_link_leaves_from_an_address_on_lo(tmp_path: Path) ->
     assert count > 0
 
 
-def test_nor_if_the_neighbour_is_heard_meanwhile_and_the_wire_is_guarded_once_it_has_its_address(tmp_path: Path) -> None:
+def test_nor_if_the_neighbour_is_heard_meanwhile_and_the_wire_is_guarded_once_it_works(tmp_path: Path) -> None:
     with Mesh(tmp_path, {"a-c": 1, "a-b": 1}) as mesh:
         a, c, b = mesh
         customer_of(mesh, a, "10.1.7")
