@@ -1,7 +1,7 @@
 # second-table-stops-failover: a multipath route stayed on a dead egress that another table had too
 
 **State:** partly fixed; the rest was not reached.
-**Known issue:** A multipath route does not leave a dead egress that another table has too, if a policy rule asks about more than addresses, marks and the incoming device.
+**Known issue:** A multipath route does not leave a dead egress that another table has too, if a policy rule for either asks about more than addresses, marks and the incoming device.
 
 **How it showed.** Found by a tester. The main table led by b and c, and a tenant's by b alone. 15 s after b's death, flows of the main table were still lost.
 

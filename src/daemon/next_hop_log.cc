@@ -135,8 +135,12 @@ std::optional<bool> NextHopLog::has(const Key& key, const wire::Address& next_ho
 
 std::optional<bool> NextHopLog::has_moved(const Key& key) const { return table_.has("moved_" + key.kind, key.bytes); }
 
+std::vector<uint32_t> NextHopLog::opaque_tables() const {
+  const std::lock_guard lock(opaque_mutex_);
+  return opaque_tables_;
+}
+
 std::optional<uint32_t> NextHopLog::table_of(Bytes packet, const wire::IpHeader& header) {
-  if (!do_origins_decide_) return std::nullopt;
   if (!wants_origins_.exchange(true)) ::eventfd_write(wake_.get(), 1);
   const auto origin = origins_.of(packet, header, noted_ports(packet, wire::is_ipv4(header.source)), oldest_packet_);
   return origin ? table_towards(header.destination, *origin) : std::nullopt;
@@ -154,7 +158,7 @@ void NextHopLog::follow(const std::stop_token& stop) {
     try {
       read_rules();
       keep(has_other_tables_ || last_policy_.load() == Instant::max());
-      if (!has_other_tables_ || !do_origins_decide_) wants_origins_ = false;
+      if (!has_other_tables_) wants_origins_ = false;
       origins_.keep(wants_origins_);
       is_failing = false;
     } catch (const std::runtime_error& error) {
@@ -178,13 +182,14 @@ void NextHopLog::read_rules() {
   for (ssize_t size = 0; (size = ::recv(rule_changes_.get(), bytes.data(), bytes.size(), 0)) > 0 || errno == ENOBUFS;)
     size < 0 ? void(has_any = true) : void(visit_messages(Bytes(bytes).first(size), look));
   if (std::exchange(has_any, false)) last_policy_ = Instant::max();
-  bool asks_more = false;
+  std::vector<uint32_t> opaque;
   const auto look_closer = [&](const nlmsghdr& message) {
     look(message);
-    asks_more |= is_rule_on_more_than_origin(message);
+    if (const auto table = table_of_opaque_rule(message)) opaque.push_back(*table);
   };
   dump_from_kernel(RTM_GETRULE, sizeof(rtmsg), look_closer, "read the kernel's policy rules");
-  do_origins_decide_ = !asks_more;
+  const std::lock_guard lock(opaque_mutex_);
+  opaque_tables_.swap(opaque);
   last_policy_ = has_any ? Instant::max() : std::min(last_policy_.load(), read_clock());
   is_reading_rules_ = false;
 }

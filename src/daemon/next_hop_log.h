@@ -41,7 +41,9 @@ class NextHopLog {
   // Each is one question to the kernel, and empty if that cannot be asked.
   std::optional<bool> has(const Key& key, const wire::Address& next_hop) const;
   std::optional<bool> has_moved(const Key& key) const;  // to a second next hop, whichever
-  // The table by which the kernel would route that packet again, if that can be told. The first call has the notes
+  // Those that rules choose by more than is noted. One may be kAnyTable.
+  std::vector<uint32_t> opaque_tables() const;
+  // The table by which the kernel would route that packet again, but for those rules. The first call has the notes
   // begun that this needs.
   std::optional<uint32_t> table_of(Bytes packet, const wire::IpHeader& header);
   // Whether the packet's own note was there for the questions so far.
@@ -56,7 +58,8 @@ class NextHopLog {
   LockedTable table_;
   OriginLog origins_;
   std::atomic<bool> wants_origins_ = false;
-  std::atomic<bool> do_origins_decide_ = false;  // by the rules
+  mutable std::mutex opaque_mutex_;
+  std::vector<uint32_t> opaque_tables_;
   Descriptor rule_changes_;
   Descriptor wake_;
   std::atomic<bool> is_reading_rules_ = true;

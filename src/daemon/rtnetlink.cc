@@ -240,7 +240,7 @@ bool is_rule_for_other_table(const nlmsghdr& message) {
   return is_unicast && rule.action == FR_ACT_TO_TBL && rule.table < RT_TABLE_DEFAULT;  // 252 for all over 255
 }
 
-bool is_rule_on_more_than_origin(const nlmsghdr& message) {
+std::optional<uint32_t> table_of_opaque_rule(const nlmsghdr& message) {
   constexpr std::array kPlain{FRA_DST,
                               FRA_SRC,
                               FRA_IIFNAME,
@@ -254,10 +254,12 @@ bool is_rule_on_more_than_origin(const nlmsghdr& message) {
                               FRA_SUPPRESS_PREFIXLEN,
                               FRA_PAD,
                               FRA_PROTOCOL};
-  bool is_plain = header_of<fib_rule_hdr>(message).tos == 0;
+  const auto rule = header_of<fib_rule_hdr>(message);
+  bool is_plain = rule.tos == 0;
   visit_attributes(payload_after(message, sizeof(fib_rule_hdr)),
                    [&](uint16_t type, Bytes) { is_plain &= std::ranges::count(kPlain, type) > 0; });
-  return !is_plain;
+  if (is_plain || (rule.action != FR_ACT_TO_TBL && rule.action != FR_ACT_GOTO)) return std::nullopt;
+  return rule.action == FR_ACT_GOTO ? kAnyTable : Attributes(message, sizeof rule).number(FRA_TABLE);
 }
 
 std::optional<uint32_t> table_in(const nlmsghdr& message) {

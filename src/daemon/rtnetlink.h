@@ -32,8 +32,10 @@ std::optional<wire::Address> place_in_ipv6_dump(const nlmsghdr& message);
 // Of a policy rule: whether it leads to a table that a host has none for by default.
 bool is_rule_for_other_table(const nlmsghdr& message);
 
-// Whether it asks about more than a packet's addresses, mark and incoming device.
-bool is_rule_on_more_than_origin(const nlmsghdr& message);
+// If it asks about more than a packet's addresses, mark and incoming device: the table that it leads to, or kAnyTable
+// if it jumps to another rule. Empty too if it refuses the packet.
+std::optional<uint32_t> table_of_opaque_rule(const nlmsghdr& message);
+inline constexpr uint32_t kAnyTable = 0;
 
 // Of a route.
 std::optional<uint32_t> table_in(const nlmsghdr& message);

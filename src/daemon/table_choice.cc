@@ -80,11 +80,14 @@ wire::NextHops TableChoice::common_to_those_taken(const NextHopLog::Key& key,
 // Its own table may have more next hops than those that are right by any. They come last, so that no flow moves while
 // its egress works.
 void TableChoice::add_fallbacks(Bytes packet, const KernelRoutes::Answers& answers) {
-  const auto has_more = [this](const wire::NextHops& hops) {
-    const auto is_there = [&](const wire::Address& hop) { return std::ranges::count(hops, hop) > 0; };
-    return hops.size() > chosen_.size() && std::ranges::all_of(chosen_, is_there);
+  const auto has_all = [this](const wire::NextHops& hops) {
+    return std::ranges::all_of(chosen_, [&](const wire::Address& hop) { return std::ranges::count(hops, hop) > 0; });
   };
-  if (std::ranges::none_of(answers, has_more)) return;
+  const auto has_more = [&](const wire::NextHops& hops) { return hops.size() > chosen_.size() && has_all(hops); };
+  const auto may_be_its_own = [&](uint32_t table) {
+    return table == kAnyTable || has_all(routes_.answer_of(table, admitted_));
+  };
+  if (std::ranges::none_of(answers, has_more) || std::ranges::any_of(log_.opaque_tables(), may_be_its_own)) return;
   const auto table = log_.table_of(packet, admitted_);
   const wire::NextHops own = table ? routes_.answer_of(*table, admitted_) : wire::NextHops();
   if (!has_more(own)) return;

@@ -98,6 +98,11 @@ def test_a_mark_that_is_cleared_after_routing_passes_no_flow_for_the_main_tables
     assert flows_at_red(sites, sites.senders, "red") == {"red": FLOWS, "blue": 0}
 
 
+def test_a_rule_on_ports_for_a_table_that_leads_elsewhere_changes_nothing(sites: Sites) -> None:
+    sites.ip(BOTH, TO_BLUE, "rule add pref 100 dport 53 table 1021", "rule add pref 100 iif from-blue table 1020")
+    assert flows_at_red(sites, sites.senders, "red") == {"red": FLOWS, "blue": 0}
+
+
 def test_they_fail_over_beside_a_rule_on_ports(sites: Sites) -> None:
     sites.ip(BOTH, TO_BLUE, "rule add pref 100 iif from-blue dport 9000 table 1020")
     arrived = flows_at_red(sites, sites.senders, "red", rounds=100)
