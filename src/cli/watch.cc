@@ -30,7 +30,7 @@ std::string event_text(const Json& event) {
   } else if (kind == "epoch") {
     what = fmt::format("{} {}", event.value("epoch", 0U), event.value("excluded", ""));
   } else if (what.empty() && !routers.empty()) {
-    what = routers.back();
+    what = kind == "ordered" ? route_text(routers) : routers.back().get<std::string>();
   }
   const std::string detail = event.value("detail", "");
   const Names signers = event.value("signed_by", Names());
@@ -55,8 +55,18 @@ bool is_borne_out(const Json& event, const Story* story, const Accounts& account
   return standing == Standing::kProven || (is_believed && story->until && event.at("t").get<double>() <= *story->until);
 }
 
-void mark_unproven(std::vector<Json>& events, const Accounts& accounts) {
-  const std::vector<Story> stories = incident::verdicts_in(accounts);
+// What a router has found on its disk, or has been told as it caught up.
+bool is_replayed(const Json& event) { return begins_exclusion(event) && event.contains("epoch"); }
+
+std::set<std::string> in_force(const std::vector<Story>& stories) {
+  std::set<std::string> ids;
+  for (const Story& story : stories) {
+    if (!story.until && !story.doubtful) ids.insert(story.id);
+  }
+  return ids;
+}
+
+void mark_unproven(std::vector<Json>& events, const std::vector<Story>& stories, const Accounts& accounts) {
   std::map<std::string, const Story*> by_id;
   for (const Story& story : stories) by_id[story.id] = &story;
   for (Json& event : events) {
@@ -84,8 +94,12 @@ class Watch {
   Watch(const Question& question, Options options)
       : question_(question), json_(question.wants_json()), all_(options.all) {
     const Logs first = question_.read_on();
-    gather();  // while the evidence for what is in force can be had
-    if (options.recent) print(first);
+    const Accounts& accounts = gather();  // while the evidence for what is in force can be had
+    if (options.recent) {
+      print(first);
+    } else {
+      standing_ = in_force(incident::verdicts_in(accounts));
+    }
     print_warning(fmt::format("watching {}; Ctrl-C ends it", in_words(question_.routers(), 3)));
   }
 
@@ -147,6 +161,17 @@ class Watch {
     return true;
   }
 
+  // A restart makes no news of a verdict that stood when this began, nor of one that has ended meanwhile.
+  void drop_replayed(std::vector<Json>& events, const std::vector<Story>& stories) {
+    const std::set<std::string> ids = in_force(stories);
+    std::erase_if(standing_, [&](const std::string& id) { return latest_.contains(id); });
+    std::erase_if(events, [&](const Json& event) {
+      if (!is_replayed(event)) return false;
+      const std::string id = event.at("id");
+      return standing_.contains(id) || !ids.contains(id);
+    });
+  }
+
   // A router that is catching up, or slow, cannot back its word just now. That word waits until it can.
   void weigh(std::vector<Json>& events) {
     const Accounts& accounts = gather();
@@ -163,7 +188,9 @@ class Watch {
       return true;
     });
     std::erase_if(waiting_, [](const auto& one) { return one.second.empty(); });
-    mark_unproven(events, accounts);
+    const std::vector<Story> stories = incident::verdicts_in(accounts);
+    if (!all_) drop_replayed(events, stories);
+    mark_unproven(events, stories, accounts);
   }
 
   void print(const Logs& logs) {
@@ -188,6 +215,7 @@ class Watch {
   bool all_;
   Names convicts_;                                    // their events are left out
   std::set<std::string> held_;                        // the verdicts that any other held when last asked
+  std::set<std::string> standing_;                    // in force when this began, and not printed since
   std::map<std::string, std::vector<Json>> waiting_;  // by router
   std::map<std::string, std::string> latest_;         // the last event printed for each verdict
   std::map<std::string, std::string> claims_;         // the last printed as unproven since then

@@ -52,6 +52,8 @@ void mend_ip_header(Span header, size_t size, size_t later) {
   store(&header[offsetof(iphdr, check)], internet_checksum(header));
 }
 
+constexpr size_t kLeastSegment = 8;  // the kernel would cut a train of smaller ones into these
+
 // The size of both headers if it is a sound TCP segment with data and nothing unusual, and else 0.
 size_t joinable_headers(Bytes packet) {
   if (packet.size() <= sizeof(ip6_hdr) + sizeof(tcphdr)) return 0;
@@ -68,7 +70,7 @@ size_t joinable_headers(Bytes packet) {
   const size_t tcp_at = plain_ip_size(packet);
   const size_t headers = tcp_at + tcp_size(packet, tcp_at);
   const bool is_data = (load<tcphdr>(&packet[tcp_at]).th_flags & ~TH_PUSH) == TH_ACK;
-  if (!is_data || headers < tcp_at + sizeof(tcphdr) || headers >= packet.size()) return 0;
+  if (!is_data || headers < tcp_at + sizeof(tcphdr) || headers + kLeastSegment > packet.size()) return 0;
   return plus(~internet_checksum(packet.subspan(tcp_at)), pseudo_header_sum(packet)) == UINT16_MAX ? headers : 0;
 }
 

@@ -97,6 +97,11 @@ TEST(TcpOffload, JoinsNoMoreThanAnIpPacketHolds) {
   EXPECT_EQ(segment(coalesce(packets)), packets);
 }
 
+TEST(TcpOffload, JoinsNoSegmentsThatTheKernelWouldCutOtherwise) {
+  EXPECT_EQ(coalesce(train(true, 5, 7)).size(), 5);
+  EXPECT_EQ(coalesce(train(true, 5, 8)).size(), 1);
+}
+
 TEST(TcpOffload, PassesEveryDamagedSegmentOnAsItCame) {
   for (const bool ipv6 : {false, true}) {
     const std::vector<Buffer> sound = train(ipv6, 3, 40);

@@ -89,6 +89,13 @@ TEST(Story, OfAnAccusationLastsUntilTheConvictionThatReplacesIt) {
   EXPECT_EQ(story.narrowed_to, "x");
 }
 
+TEST(Story, OfALossyLinkLastsUntilTheConvictionThatReplacesIt) {
+  const List events = {event("excluded", kLossyAX, 10), event("excluded", kConvictedX, 30)};
+  const Story story = verdicts_in(accounts_of({account("a", holding(kConvictedX), events)})).at(1);
+  EXPECT_EQ(story.until, 30);
+  EXPECT_EQ(story.narrowed_to, "");
+}
+
 TEST(Story, OfARouterThatCannotTellDoesNotSayThatItsQueuesDrop) {
   const Json held = {{"id", "congested:x"}, {"verdict", "congested"}, {"routers", {"x"}}, {"cannot_tell", true}};
   const Accounts accounts = accounts_of({account("a", holding(held))});

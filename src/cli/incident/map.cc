@@ -194,7 +194,9 @@ void mark_unreachable(pb::Status& map, const Accounts& accounts) {
     if (account.is_cut_off()) cut_off[account.name] = &account;
   }
   std::multimap<std::string, std::string> joined;
-  for (const pb::KnownLink& link : map.links()) {
+  for (pb::KnownLink& link : *map.mutable_links()) {
+    // A verdict hides whether a link is up, and one stale map is enough to say that it is.
+    if (!works(link) && is_up_by_its_ends(link, heard) == false) link.set_is_up(false);
     // A router that is cut off cannot prove that its links are down, but knows no better of those beyond them.
     const bool may_work = link.state() == "disputed" || (link.state() == kUnproven && !accounts.may_be_behind());
     if ((works(link) || may_work || (link.is_up() && !is_down(link))) && is_up_by_its_ends(link, cut_off) != false)
@@ -204,7 +206,9 @@ void mark_unreachable(pb::Status& map, const Accounts& accounts) {
   for (const std::string& name : mapmakers(accounts)) take_all_from(heard.at(name)->status->name(), joined, reached);
   for (pb::KnownLink& link : *map.mutable_links()) {
     const bool is_reached = reached.contains(link.ends(0)) && reached.contains(link.ends(1));
-    if (works(link) && !is_reached && is_up_by_its_ends(link, heard) != true) link.set_state("unreachable");
+    if (is_reached || is_up_by_its_ends(link, heard) == true) continue;
+    if (works(link)) link.set_state("unreachable");
+    link.set_is_up(false);
   }
 }
 

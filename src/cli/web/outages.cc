@@ -12,7 +12,8 @@ using Starts = std::map<std::string, double>;  // when each router that answers 
 // A verdict hides a link's state, and outlasts its routers.
 bool may_carry(const pb::KnownLink& link) {
   const std::string& state = link.state();
-  if (state == "unstable" || state == "lossy" || state == "accused") return link.is_up();
+  if (state == "unstable" || state == "lossy" || state == "accused" || state == incident::kUnproven)
+    return link.is_up();
   return state != "down" && state != "unreachable";
 }
 
@@ -73,6 +74,9 @@ std::vector<Outage> link_outages(const incident::Accounts& accounts, double end)
   for (const incident::Account& account : accounts.heard) {
     std::map<incident::Names, size_t> open;
     for (const auto& [t, event] : account.events) {
+      if (event.event() == incident::EventCursors::kMissed) {  // nothing is known of them beyond that
+        for (const auto& [link, outage] : std::exchange(open, {})) all[outage].until = t;
+      }
       const incident::Names link = incident::names_of(event.routers());
       if (link.size() != 2 || link[0] != account.name) continue;  // each speaks of its own links only
       if (event.event() == "link_down" && t < end && open.try_emplace(link, all.size()).second) {
