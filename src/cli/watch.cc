@@ -100,6 +100,7 @@ class Watch {
     } else {
       standing_ = in_force(incident::verdicts_in(accounts));
     }
+    has_begun_ = true;
     print_warning(fmt::format("watching {}; Ctrl-C ends it", in_words(question_.routers(), 3)));
   }
 
@@ -163,12 +164,18 @@ class Watch {
 
   // A restart makes no news of a verdict that stood when this began, nor of one that has ended meanwhile.
   void drop_replayed(std::vector<Json>& events, const std::vector<Story>& stories) {
-    const std::set<std::string> ids = in_force(stories);
+    std::set<std::string> ended;
+    for (const Story& story : stories) {
+      if (story.until && !story.doubtful && has_begun_) ended.insert(story.id);
+    }
+    for (const Story& story : stories) {
+      if (!story.until) ended.erase(story.id);  // it has come again
+    }
     std::erase_if(standing_, [&](const std::string& id) { return latest_.contains(id); });
     std::erase_if(events, [&](const Json& event) {
       if (!is_replayed(event)) return false;
       const std::string id = event.at("id");
-      return standing_.contains(id) || !ids.contains(id);
+      return standing_.contains(id) || ended.contains(id);
     });
   }
 
@@ -213,6 +220,7 @@ class Watch {
   StandingQuestion question_;
   bool json_;
   bool all_;
+  bool has_begun_ = false;                            // what it prints is no longer the past
   Names convicts_;                                    // their events are left out
   std::set<std::string> held_;                        // the verdicts that any other held when last asked
   std::set<std::string> standing_;                    // in force when this began, and not printed since
