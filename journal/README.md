@@ -34,6 +34,7 @@ written, so they name mechanisms and files that are gone.
 | [digest.md](digest.md) | A private fingerprint in place of SHA-256 | Stands, amended by [bounds](bounds.md) and [packets](packets.md) |
 | [link-repair.md](link-repair.md) | Repairing the wire's losses, against allowing for them | Stands. [order](order.md) adds to it |
 | [order.md](order.md) | Keeping order on each link, against restoring it at the egress, with real TCP | Stands |
+| [pace.md](pace.md) | Slowing a link only when its wire falls behind, and finding the rate of a policer | Stands |
 | [penalty.md](penalty.md) | One penalty for bad wires, failing links and lossy segments, and a shortage of CPU without votes | Stands |
 | [epochs.md](epochs.md) | Agreement without a quorum, and its model | Stands. Its registers were replaced by [ledger](ledger.md) |
 | [whole-stores.md](whole-stores.md) | A mark in memory proves a store whole; without one, a mesh waits for every router or for the operator | Stands. Replaces the 10 s rule, "most of the mesh" and the reading of SQLite's log |

@@ -1,7 +1,6 @@
 # longer-way-is-paced: a link whose way had become much longer was throttled
 
-**State:** partly fixed; the rest was tried and failed.
-**Known issue:** A link with no certified capacity is throttled though it has room, if its round trip grows by over 250 ms and then swings by tens of milliseconds: certify such links.
+**State:** fixed.
 
 **How it showed.** Found by a tester. On a link with no certified capacity the delay stepped from 1 to 150 ms each way. A stream of 4,500 packets a second lost 14,000; on a certified link it lost none.
 
@@ -14,6 +13,10 @@ In a model of a way of 200 ms, with such a burst of 300 ms and then a fifth too 
 
 **Test.** `Pace.SetsNoLimitForAWayThatHasBecomeMuchLonger`. In the tester's case only the packets in flight are now missing, as on a certified link.
 
-**Cost.** None that was seen. A longer way that also loses a tenth for two rounds, or whose delay swings by tens of milliseconds, can still be taken for a full wire: see [pace-yields](pace-yields.md).
+**Cost.** None that was seen.
 
-**Second reader.** A tester stepped the delay to 150 ms under 2,000 packets a second, and none was lost. With up to 20 ms of jitter each way after the step, 14,628 of 100,001 were, and none on a certified link. `Pace.SetsNoLimitForALongerWayWhoseDelaySwings` is expected to fail.
+**Second reader.** A tester stepped the delay to 150 ms under 2,000 packets a second, and none was lost. With up to 20 ms of jitter each way after the step, 14,628 of 100,001 were, and none on a certified link. `Pace.SetsNoLimitForALongerWayWhoseDelaySwings` failed.
+
+**Second fix.** A queue begins a pace only if more is in flight than the wire carries in 0.55 s, which a longer way does not bring about: see [the pace](../pace.md). That test holds, and so does `AMeasuredWire.IsNotSlowedForALongerWayWhoseDelaySwings`.
+
+**Its cost.** A deep buffer fills to half a second before the pace begins, where it was a quarter.

@@ -14,4 +14,7 @@ So the operator chooses for each link: a certified capacity is held to, and a li
 **Test.** `AFullWire.GivesNoVerdictIfItIsCertifiedForTooMuch` is expected to fail. Its scenario is `tests/hostile/open/overcertified-link.yaml`.
 
 **Second reader.** A tester agrees that no rule can both spare this link and exclude a dropper that mimics it. Which to give up is a choice, and on uncertified links it is made the other way.
-The argument covers the verdict, but not the outages: a real wire of 10 Mbit/s, certified for 50 and offered 20, failed every 2.5 s and delivered about a fifth. To pace it without pleading overflow has not been tried. The alarm came after 4 s.
+The argument covers the verdict, but not the outages: a real wire of 10 Mbit/s, certified for 50 and offered 20, failed every 2.5 s and delivered about a fifth. The alarm came after 4 s.
+
+**The outages are mended.** A certified link is [paced](../pace.md) too once its wire has lost datagrams beyond repair. It advertises nothing, and its overflow is still confirmed only by the certificate, so a dropper gains no excuse.
+In 100 simulated seconds a wire of 3 Mbit/s, certified for 10 and offered 6, failed 30 times and delivered 30% of its rate. It now stays up and delivers 97%. `AWireThatIsCertifiedForTooMuch.StaysUpAndIsKeptBusy` fails without that.

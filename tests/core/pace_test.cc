@@ -4,42 +4,70 @@
 
 #include <deque>
 
-#include "known_bug.h"
-
 namespace tallymesh::link {
 namespace {
+
+constexpr size_t kBytes = 1250;
 
 struct Shares {
   double lost;  // of what was sent
   double used;  // of the wire
+  Duration last_round_trip;
 };
 
 // A wire carries so many datagrams in each millisecond, is offered two, and has a buffer for so many. Like most shapers
-// it lets a burst through, so its queue shows late. The first two seconds do not count.
+// it lets a burst through, so its queue shows late. What it loses is sent again. The first two seconds do not count.
 Shares overfill(size_t buffer, double rate = 1) {
-  constexpr size_t kBytes = 1250;
   constexpr int kSettled = 2000, kEnd = 20'000, kBurst = 13;
+  struct Sent {
+    Instant first;
+    Instant last;
+  };
   Pace pace;
-  std::deque<Instant> waiting;
+  std::deque<Sent> waiting, missing;
   double tokens = 0, credit = 0, lost = 0, arrived = 0;
+  Duration round_trip{};
   for (int ms = 0; ms < kEnd; ++ms) {
     const Instant now = Instant(1h) + ms * 1ms;
+    const auto tell = [&](Progress progress) {
+      progress.waiting_bytes = (waiting.size() + missing.size()) * kBytes;
+      for (const Sent& one : missing) progress.oldest_wait = std::max(progress.oldest_wait, now - one.first);
+      pace.on_receipt(now, progress);
+    };
+    const auto send = [&](Instant first) {
+      const bool fits = waiting.size() < buffer;
+      (fits ? waiting : missing).push_back({first, now});
+      if (!fits && first == now) tell({.lost = 1});
+      lost += !fits && ms >= kSettled;
+    };
     const double limit = pace.bytes_per_second() / 1000 / kBytes;
     pace.poll(now, limit > 0 && limit < 2);
-    for (credit += limit > 0 ? std::min(limit, 2.0) : 2; credit >= 1; --credit) {
-      const bool fits = waiting.size() < buffer;
-      if (fits) waiting.push_back(now);
-      if (!fits) pace.on_receipt(now, {.lost = 1});
-      lost += !fits && ms >= kSettled;
+    credit += limit > 0 ? std::min(limit, 2.0) : 2;
+    std::erase_if(missing, [&](const Sent& one) { return now - one.first > limits::kRepairTime; });
+    while (!missing.empty() && now - missing.front().last > round_trip + 5ms && (limit == 0 || credit >= 1)) {
+      const Sent again = missing.front();
+      missing.pop_front();
+      pace.on_repair(kBytes, again.first == again.last);
+      send(again.first);
+      credit -= limit > 0;
     }
+    for (; credit >= 1; --credit) send(now);
     for (tokens = std::min<double>(tokens + rate, kBurst); tokens >= 1 && !waiting.empty(); --tokens) {
-      const Progress arrival{.arrived = 1, .arrived_bytes = kBytes, .round_trip = now - waiting.front()};
+      round_trip = now - waiting.front().last;
       waiting.pop_front();
       arrived += ms >= kSettled;
-      pace.on_receipt(now, arrival);
+      tell({.arrived = 1, .arrived_bytes = kBytes, .round_trip = round_trip});
     }
   }
-  return {lost / (lost + arrived), arrived / rate / (kEnd - kSettled)};
+  return {lost / (lost + arrived), arrived / rate / (kEnd - kSettled), round_trip};
+}
+
+// Of a link that sends one datagram in each millisecond.
+Progress arrival_after(Duration round_trip) {
+  return {.arrived = 1,
+          .arrived_bytes = kBytes,
+          .round_trip = round_trip,
+          .waiting_bytes = (round_trip + limits::kReceiptDelay) / 1ms * kBytes};
 }
 
 // Or the far end would call the wire lossy.
@@ -65,7 +93,7 @@ TEST(Pace, SetsNoLimitForAWayThatHasBecomeMuchLonger) {
   for (int ms = 0; ms < 10'000; ++ms) {
     const Duration way = ms < 2000 ? 2ms : ms < 2150 ? 151ms : 300ms;
     const Duration noise = ms % 500 * 1us;
-    pace.on_receipt(Instant(1h) + ms * 1ms, {.arrived = 1, .arrived_bytes = 1250, .round_trip = way + noise});
+    pace.on_receipt(Instant(1h) + ms * 1ms, arrival_after(way + noise));
     ASSERT_EQ(pace.bytes_per_second(), 0) << ms;
   }
 }
@@ -75,14 +103,22 @@ TEST(Pace, SetsNoLimitForALongerWayWhoseDelaySwings) {
   bool was_limited = false;
   for (int ms = 0; ms < 10'000; ++ms) {
     const Duration way = ms < 2000 ? 2ms : 300ms + ms % 2000 / 50 * 1ms;
-    pace.on_receipt(Instant(1h) + ms * 1ms, {.arrived = 1, .arrived_bytes = 1250, .round_trip = way});
+    pace.on_receipt(Instant(1h) + ms * 1ms, arrival_after(way));
     was_limited |= pace.bytes_per_second() > 0;
   }
-  known_bug("longer-way-is-paced", [&] { EXPECT_FALSE(was_limited); });
+  EXPECT_FALSE(was_limited);
+}
+
+TEST(Pace, FindsTheRateOfAWireThatNeverDrops) {
+  const Shares shares = overfill(100'000, 1.5);
+  EXPECT_GT(shares.used, 0.9);
+  EXPECT_LT(shares.last_round_trip, 100ms);
 }
 
 TEST(Pace, FindsTheRateOfAWireWithASmallBuffer) {
-  known_bug("uncertified-link", [] { EXPECT_LT(overfill(10).lost, limits::kSoundWireLoss); });
+  const Shares shares = overfill(10);
+  EXPECT_LT(shares.lost, limits::kSoundWireLoss);
+  EXPECT_GT(shares.used, 0.9);
 }
 
 }  // namespace

@@ -39,36 +39,43 @@ TEST(AMeasuredWire, IsNotSlowedForAWayThatHasBecomeLonger) {
 TEST(AMeasuredWire, IsKeptBusyAlthoughItsDelayVaries) {
   scenario::Scenario scenario = wire_that("capacity_mbps: 5", 600, 20);
   scenario.network.jitter = 25ms;
-  size_t verdicts = 0;
-  double worst_loss = 0;
-  bool flows = true;
-  // Chance decides whether the link is excluded or only slowed too much.
-  for (scenario.seed = 1; scenario.seed <= 20 && (verdicts == 0 || worst_loss < 0.2 || flows); ++scenario.seed) {
-    const Outcome outcome = play(scenario, "traffic keeps flowing");
-    flows &= static_cast<bool>(outcome.passes_every_check_but({}));
-    verdicts += sound_exclusions(outcome).size();
-    worst_loss = std::max(worst_loss, outcome.loss_since(0));
+  for (scenario.seed = 1; scenario.seed <= 20; ++scenario.seed) {
+    const Outcome outcome = play(scenario);
+    EXPECT_THAT(sound_exclusions(outcome), IsEmpty()) << scenario.seed;
+    EXPECT_LT(outcome.loss_since(0), 0.2) << "it lacks a fifth, for half of the run; seed " << scenario.seed;
   }
-  known_bug("uncertified-link", [&] { EXPECT_EQ(verdicts, 0); });
-  known_bug("uncertified-link", [&] { EXPECT_TRUE(flows); });
-  // It lacks a fifth, for half of the run.
-  known_bug("uncertified-link", [&] { EXPECT_LT(worst_loss, 0.2); });
 }
 
-// As where other traffic fills a queue on the way, and empties it, again and again. The wire drops nothing.
-double loss_beside_a_queue_of(int most_ms) {
+TEST(AMeasuredWire, IsNotSlowedForALongerWayWhoseDelaySwings) {
+  std::string swings;
+  for (int step = 0; step < 200; ++step) {
+    swings += fmt::format("{{at_s: {}, impair: {{links: [[p, q]], delay_ms: {}}}, for_s: 0.1}}, ", 9 + 0.1 * step,
+                          150 + step % 20 * 2);
+  }
+  EXPECT_LT(play(wire_that("delay_ms: 150", 600, 21, swings)).loss_since(0), 0.001);
+}
+
+// As where other traffic fills a queue on the way, and empties it, again and again. It may overflow when it is longest.
+double loss_beside_a_queue_of(int most_ms, double wire_loss = 0) {
   std::string swings;
   for (int step = 0; step < 100; ++step) {
-    swings += fmt::format("{{at_s: {}, impair: {{links: [[p, q]], delay_ms: {}}}, for_s: 0.1}}, ", 9 + 0.1 * step,
-                          most_ms / 40.0 * (1 + step % 20));
+    swings += fmt::format("{{at_s: {}, impair: {{links: [[p, q]], delay_ms: {}, wire_loss: {}}}, for_s: 0.1}}, ",
+                          9 + 0.1 * step, most_ms / 40.0 * (1 + step % 20), step % 20 < 15 ? 0 : wire_loss);
   }
   return play(wire_that("delay_ms: 2", 300, 0.5, swings)).loss_since(0);
 }
 
 TEST(AMeasuredWire, IsNotSlowedForAQueueThatIsNotItsOwn) {
   EXPECT_LT(loss_beside_a_queue_of(200), 0.001);
-  const double loss = loss_beside_a_queue_of(400);
-  known_bug("pace-yields", [&] { EXPECT_LT(loss, 0.001); });
+  EXPECT_LT(loss_beside_a_queue_of(400), 0.001);
+}
+
+TEST(AMeasuredWire, IsNotSlowedForAQueueThatOtherTrafficOverflows) {
+  EXPECT_LT(loss_beside_a_queue_of(100, 0.2), 0.001);
+}
+
+TEST(AMeasuredWire, IsNotSlowedForLossThatRepairMakesGood) {
+  EXPECT_LT(play(wire_that("wire_loss: 0.4", 600, 10), kNoGroundlessVerdict).loss_since(0), 0.001);
 }
 
 // The dropper itself makes its wire seem slow.
@@ -100,6 +107,50 @@ TEST(AFullWire, GivesNoVerdictIfItIsFloodedWithTenTimesItsRate) {
 TEST(AFullWire, GivesNoVerdictIfItIsVeryThin) {
   const Outcome outcome = play(wire_that("capacity_mbps: 0.5", 100, 20));
   known_bug("uncertified-link", [&] { EXPECT_THAT(sound_exclusions(outcome), IsEmpty()); });
+}
+
+// Its segments do lose what the wire cannot carry, and are called so. But the link must not keep failing.
+TEST(AWireThatIsCertifiedForTooMuch, StaysUpAndIsKeptBusy) {
+  scenario::Scenario scenario = open_scenario("overcertified-link");
+  scenario.network.datagram_bytes = 1472;
+  const Outcome outcome = play(scenario);
+  EXPECT_EQ(outcome.failures_of_correct_links(), 0);
+  EXPECT_LT(loss_between(outcome, 11, 28), 0.6) << "3 Mbit/s carry 280 packets of the 600";
+  EXPECT_EQ(loss_between(outcome, 33, 38), 0);
+}
+
+// From second 8 on, a token bucket before q drops whatever exceeds 3 Mbit/s, and queues nothing.
+Outcome behind_a_policer(int pps, double bucket_bytes, int delay_ms) {
+  Sketch map;
+  map.line({"a", "p", "q", "y"}, fmt::format("cost: 1, delay_ms: {}", delay_ms));
+  const scenario::Scenario scenario = map.scenario(1, fmt::format(R"(
+duration_s: 60
+protocol: {{k: 1, max_compromised: 1}}
+network: {{wire_loss: 0.005, datagram_bytes: 1472}}
+traffic: {{pps_per_router: 0, streams: [{{name: acme, customer: acme, from: a, to: y, pps: {}, size: 1200}}]}})",
+                                                                  pps));
+  std::optional<sim::Simulation> run;
+  double tokens = 0;
+  Duration filled{};
+  const auto policer = [&](RouterId from, RouterId to, Bytes datagram) {
+    if (!run || from != map["p"] || to != map["q"] || run->now() < 8s) return true;
+    tokens = std::min(bucket_bytes, tokens + 3e6 / 8 * seconds(run->now() - std::exchange(filled, run->now())));
+    const auto cost = static_cast<double>(datagram.size() + wire::kUnderlayOverhead);
+    return tokens >= cost && (tokens -= cost, true);
+  };
+  run.emplace(scenario, sim::Options{.on_datagram = policer});
+  return Outcome(run->finish());
+}
+
+class AWireBehindAPolicer : public testing::TestWithParam<std::tuple<int, double, int>> {};
+INSTANTIATE_TEST_SUITE_P(, AWireBehindAPolicer,
+                         testing::Combine(testing::Values(330, 3000), testing::Values(15e3, 150e3),
+                                          testing::Values(2, 40)));
+
+TEST_P(AWireBehindAPolicer, GivesNoVerdictAndIsKeptBusy) {
+  const Outcome outcome = std::apply(behind_a_policer, GetParam());
+  EXPECT_THAT(sound_exclusions(outcome), IsEmpty());
+  EXPECT_GT((1 - loss_between(outcome, 12, 58)) * std::get<0>(GetParam()), 0.8 * 280) << "packets a second";
 }
 
 }  // namespace

@@ -47,6 +47,7 @@ field("receipt", "uint32", "Receipt for all before")
 field("held", "uint8", "Held (ms)")
 field("taken_sum", "uint32", "Sum of what was taken", base.HEX)
 field("gap", "string", "Except")
+field("received", "uint16", "Received on the wire (256 bytes)")
 field("chunk", "uint32", "Chunk of the control stream")
 field("control", "bytes", "Control bytes")
 field("message", "string", "Message")
@@ -325,6 +326,10 @@ local function show_footer(footer, tree, train)
   footer:show(tree, "held", 1)
   footer:show(tree, "taken_sum", 4)
   while footer:left() > 0 do
+    if footer:left() == 2 then
+      footer:show(tree, "received", 2)
+      break
+    end
     local gap = footer:take(4)
     tree:add(fields.gap, gap, span(receipt - gap:range(0, 2):le_uint(), gap:range(2, 2):le_uint()))
   end

@@ -95,9 +95,9 @@ class Link {
   // See Router::on_discarding.
   void on_discarding();
   // Whether what it is giving up counts as overflow.
-  bool pleads_given_up() const {
-    return health_.pace.figure_bps() > 0 || (session_ && session_->wish().is_writing_off);
-  }
+  bool pleads_given_up() const { return measured_bps() > 0 || (session_ && session_->wish().is_writing_off); }
+  // What to advertise in place of a certified capacity, or 0.
+  uint64_t measured_bps() const { return capacity_bps() == 0 ? health_.pace.figure_bps() : 0; }
   const Health& health() const { return health_; }
   void use_small_datagrams(bool is_wanted) { health_.uses_small_datagrams = is_wanted; }
   WireLoss& wire_loss() { return health_.wire_loss; }

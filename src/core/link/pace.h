@@ -1,28 +1,25 @@
-// The rate of a wire that has no certified capacity. There is no limit until the wire shows a queue that overflows or
-// keeps growing, which a bad wire does not. From then on the link is shaped to what the wire carries, so that the queue
-// is in the router, where it is fair and its drops are noted.
+// The rate of a wire that carries less than it is sent. There is no limit until the wire falls behind: see arrears.h.
+// From then on the link is shaped to what the wire carries, so that the queue is in the router, where it is fair and
+// its drops are noted. The pace keeps trying for more, until the wire shows a queue or, like a policer, loses.
 //
-// Either end can feign a full wire. So the router must advertise a figure, by which the link is then audited like a
-// certified one: the far end must see that much arrive, victims have their floors, and lasting overflow is `congested`.
+// Either end can feign a full wire. So a link without a certified capacity must advertise a figure, by which it is then
+// audited like a certified one: the far end must see that much arrive, victims have their floors, and lasting overflow
+// is `congested`. A certified link is still audited by its certificate.
 #pragma once
 
-#include <optional>
-
-#include "base/limits.h"
+#include "link/arrears.h"
 
 namespace tallymesh::link {
 
-// What receipts told that was new.
-struct Progress {
-  int64_t arrived = 0;  // datagrams
-  size_t arrived_bytes = 0;
-  int64_t lost = 0;                       // less those that turn out to have been overtaken
-  Duration round_trip = Duration::max();  // the shortest that was measured
-};
-
 class Pace {
  public:
-  void on_receipt(Instant now, const Progress& progress);
+  Pace() = default;
+  // For a wire that has not been watched until now.
+  Pace(Instant now, Duration least_round_trip) : base_(least_round_trip), last_trip_(base_), round_began_(now) {}
+
+  void on_receipt(Instant now, const Progress& progress, bool may_begin = true);
+  // Of a datagram that a receipt has reported missing.
+  void on_repair(size_t bytes, bool is_first) { round_.repair_bytes += bytes, round_.first_repairs += is_first; }
   // A router that is short of CPU looks like a full wire, so nothing is learned meanwhile.
   void skip_round(Instant now);
   // The neighbour can take no more than that.
@@ -32,13 +29,21 @@ class Pace {
 
   // Both are 0 if there is no limit.
   double bytes_per_second() const { return rate_; }
+  // Each repair takes the room of a packet.
+  bool is_for_a_full_wire() const { return rate_ > 0 && !is_bad_; }
   // What to advertise: never more than the pace, and it seldom changes.
   uint64_t figure_bps() const { return figure_bps_; }
 
  private:
-  void judge(Instant now, const Progress& round, Duration length);
+  void judge(Instant now, const Round& round, bool may_begin);
+  Duration time_on_wire(const Round& round) const;
+  double mean_carried(const Round& round);
+  bool overflows(Instant now, const Round& round);
+  void follow_queue(Instant now, const Round& round, double carried, Duration queue, Duration rise);
   void slow_down(Instant now, double carried, Duration queue);
-  void speed_up(Instant now, Duration queue);
+  void back_off(Instant now, double carried);
+  void speed_up(Instant now, Duration queue, Duration length);
+  void set_rate(Instant now, double bytes_per_second);
   void set_figure(Instant now, double bytes_per_second);
 
   double rate_ = 0;
@@ -48,15 +53,26 @@ class Pace {
   Instant figured_{};
   Instant last_full_{};
   Instant drained_at_{};                // the wire's queue, if it is ours, by the last cut
+  bool has_cut_twice_ = false;          // for that queue
   Duration base_ = limits::kLate;       // the round trip without a queue
   Duration last_trip_ = limits::kLate;  // of the round before
-  int rises_ = 0;                       // rounds in a row in which that grew
-  Duration climb_{};                    // how far it has grown by degrees
   Duration jitter_{};                   // its mean change while there was no limit
-  bool seemed_full_ = false;
+  double lately_carried_ = 0;
+  Arrears arrears_;
+
+  double excess_loss_ = 0;      // datagrams, summed as the far end's WireLoss does
+  Instant settled_at_{};        // from then on, losses are of what was sent after the last cut
+  int64_t lost_since_cut_ = 0;  // and not yet repaired
+  Duration rest_{};
+  Instant rests_until_{};
+  int cuts_ = 0;             // in this rest
+  double uncut_rate_ = 0;    // before them
+  bool is_policed_ = false;  // it loses before it shows a queue
+  bool has_buffer_ = false;  // it queued long before it lost, so loss tells nothing more
+  bool is_bad_ = false;      // it loses at any rate
 
   Instant round_began_{};
-  Progress round_;
+  Round round_;
   Duration held_for_{};  // in this round
   Instant polled_{};
 };

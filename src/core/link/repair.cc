@@ -61,7 +61,22 @@ std::optional<Progress> Outbox::on_receipt(Instant now, const wire::Receipt& rec
   });
   for (uint64_t number = floor_; number < covered; ++number) settle(number);
   raise_floor();
+  if (receipt.received) count_received(now, *receipt.received, progress);
+  progress.waiting_bytes = bytes_;
+  progress.oldest_wait = oldest_wait(now);
   return progress;
+}
+
+// The count wraps, so an old one tells nothing.
+void Outbox::count_received(Instant now, uint16_t received, Progress& progress) {
+  if (received_at_ > now - limits::kLate / 2) {
+    const auto more = static_cast<int16_t>(received - received_);
+    if (more < 0) return;  // it was overtaken
+    progress.received_bytes = more * wire::kReceivedUnit;
+    progress.received_in = now - received_at_;
+  }
+  received_ = received;
+  received_at_ = now;
 }
 
 // A receipt that has been overtaken, or stops short of the floor, settles nothing and so need not be checked.
@@ -113,8 +128,9 @@ void Outbox::repair(Instant now, const Transmit& transmit, int most) {
 // Twice by the round trip, then in quick succession: losses come in bursts, which only many tries outlast. But never
 // while the last try may still wait in a queue on the way: that queue's overflow may be the loss.
 Duration Outbox::patience(const Flight& flight, bool reported_missing) const {
-  if (flight.tries > 2) return std::max<Duration>({round_trip_ / 8, 5ms, round_trip_ - least_round_trip_});
-  const Duration usual = round_trip_ + 3 * variation_ + spread_ + 5ms;
+  if (flight.tries > 2 && !is_sparing_)
+    return std::max<Duration>({round_trip_ / 8, 5ms, round_trip_ - least_round_trip_});
+  const Duration usual = round_trip_ + (is_sparing_ ? 6 : 3) * variation_ + spread_ + 5ms;
   return flight.tries == 1 && !reported_missing ? usual + limits::kReceiptDelay + 20ms : usual;
 }
 

@@ -11,7 +11,7 @@
 #include "base/counters.h"
 #include "base/limits.h"
 #include "base/ring.h"
-#include "link/pace.h"
+#include "link/arrears.h"
 #include "link/parcel.h"
 
 namespace tallymesh::link {
@@ -41,6 +41,8 @@ class Outbox {
   bool give_up_before(Instant too_old, const GiveUp& give_up);
   // Stops once it has sent `most` datagrams. Of a train that no receipt has reported missing, only the tail counts.
   void repair(Instant now, const Transmit& transmit, int most = limits::kMostRepairsAtOnce);
+  // On a full wire a needless repair takes the room of a packet, and looks like loss.
+  void set_sparing(bool is_sparing) { is_sparing_ = is_sparing; }
 
   // Of a number that is being repaired.
   bool is_reported_missing(uint64_t number) const { return number < receipted_; }
@@ -57,6 +59,7 @@ class Outbox {
   void set_spread(Duration spread) { spread_ = spread; }
   // The way is known to have become longer by that much. Else every repair would be sent many times.
   void lengthen(Duration by) { round_trip_ = std::max(round_trip_, std::min(least_round_trip_ + by, limits::kLate)); }
+  Duration least_round_trip() const { return least_round_trip_; }
   Duration round_trip() const { return round_trip_; }
   // Receipts have spoken of every number below.
   uint64_t receipted() const { return receipted_; }
@@ -85,6 +88,7 @@ class Outbox {
   void settle(uint64_t number);
   void raise_floor();
   void measure(Duration sample);
+  void count_received(Instant now, uint16_t received, Progress& progress);
   Duration patience(const Flight& flight, bool reported_missing) const;
 
   BufferPool* pool_;
@@ -98,10 +102,13 @@ class Outbox {
   std::vector<uint64_t> missing_;  // those among them that have not arrived, and are not given up
   size_t bytes_ = 0;
   bool measured_ = false;
+  bool is_sparing_ = false;
   Duration round_trip_ = 100ms;
   Duration least_round_trip_ = limits::kLate;
   Duration variation_ = 25ms;
   Duration spread_{};
+  uint16_t received_ = 0;  // by the last receipt that told
+  Instant received_at_ = Instant::never();
 };
 
 class Inbox {

@@ -37,6 +37,10 @@ std::optional<Receipt> read_receipt(Reader& reader, uint64_t expected) {
   receipt.sum = reader.get<uint32_t>();
   uint64_t previous = 0;
   while (!reader.rest().empty()) {
+    if (reader.rest().size() == kReceivedSize && !receipt.gaps.empty()) {
+      receipt.received = reader.get<uint16_t>();
+      break;
+    }
     const uint64_t distance = reader.get<uint16_t>();
     const uint64_t length = reader.get<uint16_t>();
     if (distance > receipt.next || length > distance || receipt.next - distance < previous) return std::nullopt;
@@ -56,6 +60,7 @@ void put_receipt(Buffer& datagram, const Receipt& receipt) {
     put(datagram, static_cast<uint16_t>(receipt.next - gap.from));
     put(datagram, static_cast<uint16_t>(gap.to - gap.from));
   }
+  if (receipt.received) put(datagram, *receipt.received);
 }
 
 }  // namespace

@@ -1,0 +1,56 @@
+#include "link/arrears.h"
+
+#include <utility>
+
+namespace tallymesh::link {
+namespace {
+
+constexpr Duration kHarmfulWait = limits::kLate / 2;
+constexpr Duration kHopeless = limits::kLate + limits::kReceiptDelay;  // more than a sound link has in flight
+constexpr int kRises = 3;  // a way that has become longer shows in two rounds at most
+// Of what the wire carries. Only one that loses over two thirds of everything is sent twice that in repairs.
+constexpr double kVainRepairs = 2;
+constexpr double kSlowRepairs = 1.0 / 3;
+
+// With no queue, repairs follow each other quickly, and soon swamp a full wire. Behind one they are slow, and age.
+bool repairs_fail(const Round& round, Duration queue) {
+  const double share = static_cast<double>(round.repair_bytes) / (round.carried() * seconds(round.length) + 1);
+  const bool are_late = round.oldest_wait > kHarmfulWait + 2 * round.round_trip || 2 * round.lost > round.arrived;
+  return round.is_losing() && share > (queue > Arrears::kWireQueue && are_late ? kSlowRepairs : kVainRepairs);
+}
+
+}  // namespace
+
+void Round::add(const Progress& progress) {
+  arrived += progress.arrived;
+  arrived_bytes += progress.arrived_bytes;
+  lost += progress.lost;
+  round_trip = std::min(round_trip, progress.round_trip);
+  received_bytes += progress.received_bytes;
+  received_in += progress.received_in;
+  waiting_bytes = progress.waiting_bytes;
+  oldest_wait = std::max(oldest_wait, progress.oldest_wait);
+}
+
+double Round::carried() const {
+  const double received = received_in > length / 2 ? static_cast<double>(received_bytes) / seconds(received_in) : 0;
+  return std::max(received, static_cast<double>(arrived_bytes) / seconds(length));
+}
+
+// In two rounds, as the end of a short outage looks the same in one.
+bool Arrears::falls_behind(const Round& round, Duration queue, Duration rise) {
+  const bool fails = repairs_fail(round, queue);
+  const bool seems_behind = queue_grows(round, queue, rise) || fails;
+  return std::exchange(seemed_behind_, seems_behind) && seems_behind;
+}
+
+bool Arrears::queue_grows(const Round& round, Duration queue, Duration rise) {
+  usual_ += (round.carried() - usual_) * std::min(1.0, seconds(round.length) / seconds(limits::kLate));
+  rises_ = rise > 0s ? rises_ + 1 : 0;
+  // Noise also rises a few times in a row, but falls by as much. And one step counts for little, however large.
+  climb_ = std::max(climb_ + std::min(rise, kWireQueue), Duration{});
+  return rises_ >= kRises && climb_ >= kRises * kWireQueue && queue > kHarmfulWait &&
+         static_cast<double>(round.waiting_bytes) > usual_ * seconds(kHopeless);
+}
+
+}  // namespace tallymesh::link
