@@ -126,8 +126,7 @@ traffic:
     - {name: there, from: a, to: y, pps: 200, size: 1000}
     - {name: back, from: y, to: a, pps: 200, size: 1000}
 events: [{at_s: 20, cut: [[u, q]], for_s: 5}])");
-  const Outcome outcome(run.finish());
-  known_bug("last-link-opens-the-holes", [&] { EXPECT_EQ(outcome.loss_since(15), 0); });
+  EXPECT_EQ(Outcome(run.finish()).loss_since(15), 0);
 }
 
 // Each fails once, which gives no verdict: a record would be too large to cross.
