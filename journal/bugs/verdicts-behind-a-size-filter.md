@@ -21,6 +21,6 @@ Small chunks alone are not enough where only records are large: then no packet i
 
 **Test.** `ARouterBehindAFilterOfLargeDatagrams.*`. Without the second half of the fix, q never hears of the conviction.
 
-**What it does not cover.** A wire that passes hellos but not 700 bytes is [size-filter-remainder](size-filter-remainder.md).
+**What it does not cover.** A wire that passes hellos but not 700 bytes was [size-filter-remainder](size-filter-remainder.md).
 
 **Cost.** A link whose receipts stopped for any other reason comes back one probe later.

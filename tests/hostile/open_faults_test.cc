@@ -21,14 +21,17 @@ testing::AssertionResult keeps_flowing_on_many_seeds(scenario::Scenario scenario
   return testing::AssertionSuccess();
 }
 
-TEST(ARouterThatGetsHellosButNoChunkOfRecords, SealsNothingThatTheOthersDoNot) {
+class ARouterThatGetsHellosButNoChunkOfRecords : public testing::TestWithParam<size_t> {};
+INSTANTIATE_TEST_SUITE_P(, ARouterThatGetsHellosButNoChunkOfRecords, testing::Values(260, 300, 500, 600));
+
+TEST_P(ARouterThatGetsHellosButNoChunkOfRecords, SealsNothingThatTheOthersDoNot) {
   Sketch map;
   map.line({"q", "a", "x", "y"})
       .line({"a", "u", "v", "y"}, "cost: 20, delay_ms: 5")
       .line({"u", "x", "v"}, "cost: 20, delay_ms: 5");
   bool filters = false;
   const auto firewall = [&](RouterId, RouterId to, Bytes datagram) {
-    return !filters || to != map["q"] || datagram.size() <= 500;
+    return !filters || to != map["q"] || datagram.size() <= GetParam();
   };
   sim::Simulation run(map.scenario(1, R"(
 duration_s: 60
@@ -40,12 +43,8 @@ events: [{at_s: 20, attack: {routers: [x], action: drop, rate: 0.1, cover: lie}}
   filters = true;
   const Outcome outcome(run.finish());
   for (const auto& check : outcome.records().report.checks) {
-    const auto holds = [&] { EXPECT_THAT(check.violations, testing::IsEmpty()) << check.name; };
-    if (check.name == kAgreement) {
-      known_bug("size-filter-remainder", holds);
-    } else if (check.name != kNoGroundlessVerdict) {  // which knows nothing of the firewall
-      holds();
-    }
+    if (check.name == kNoGroundlessVerdict) continue;  // it knows nothing of the firewall
+    EXPECT_THAT(check.violations, testing::IsEmpty()) << check.name;
   }
 }
 
