@@ -74,6 +74,11 @@ TEST(AMeasuredWire, IsNotSlowedForAQueueThatOtherTrafficOverflows) {
   EXPECT_LT(loss_beside_a_queue_of(100, 0.2), 0.001);
 }
 
+TEST(AMeasuredWire, IsNotSlowedWhileOtherTrafficCrowdsItOut) {
+  const double loss = loss_beside_a_queue_of(100, 0.5);
+  known_bug("pace-yields", [&] { EXPECT_LT(loss, 0.001); });
+}
+
 TEST(AMeasuredWire, IsNotSlowedForLossThatRepairMakesGood) {
   EXPECT_LT(play(wire_that("wire_loss: 0.4", 600, 10), kNoGroundlessVerdict).loss_since(0), 0.001);
 }
