@@ -1,7 +1,7 @@
 # old-image-datagram-size: a router with an old `datagram_bytes` lost its traffic, and blamed the wire
 
 **State:** partly fixed; the rest was tried and failed.
-**Known issue:** If a router comes back with an old, larger `datagram_bytes` while its neighbour still accepts that size and a later router does not, its full-sized packets are dropped there as `too_big`, and that segment becomes `lossy`.
+**Known issue:** If a router comes back with an old `datagram_bytes` of over 1,472 while its neighbour still accepts that size and a later router does not, its full-sized packets are dropped there as `too_big`, and that segment becomes `lossy`.
 
 **How it showed.** Found by a tester. After `datagram_bytes` had been lowered, a router came back with its old `tallyd.yaml`. It was `running`, its streams lost 70 to 100%, both its sound links became `lossy`, and its alarms spoke of the wires' MTU and rate.
 
@@ -23,3 +23,7 @@ A neighbour's word cannot settle the size. It belongs in the certificate, which 
 
 A tester ran the second fix on five real routers, with one and with two relays that still accepted the old size. Three streams beside the large packets lost nothing, where they had lost up to all of theirs, and no link got a verdict.
 Three or four segments became `lossy`: all that the large packets tried, also those that begin at the relay. While all routers still accepted the old size, nothing was lost. The changed test is stricter than before.
+
+**Third fix.** Every router now takes any frame that a datagram of the usual 1,472 bytes holds, whatever its own size, and cuts it into a train for each link. So an old image of up to that size loses nothing, and the test demands that. Its case of 2,000 bytes is still expected to fail.
+
+**Weighed,** to make that bound 9,000 bytes. A liar could then send such frames into any mesh, and one of them holds a link of 300 kbit/s for its dead time. A link would first have to send a train piece by piece, at its capacity. That was not built.

@@ -117,9 +117,11 @@ def test_no_router_speaks_to_a_host_from_the_address_of_another(tmp_path, device
         assert heard() == 0
 
 
-def test_a_relay_sends_no_neighbour_the_large_datagrams_of_an_old_image(tmp_path):
+@pytest.mark.parametrize("old_bytes", [1472, 2000])
+def test_a_relay_sends_no_neighbour_the_large_datagrams_of_an_old_image(tmp_path, old_bytes):
     with Mesh(tmp_path, {"a-b": 1, "b-c": 1}) as mesh:
         a, b, c = mesh
+        mesh.description["settings"]["datagram_bytes"] = old_bytes
         mesh.keygen()
         images = {a: a.config.read_text()}
         mesh.description["settings"]["datagram_bytes"] = 1400
@@ -134,8 +136,11 @@ def test_a_relay_sends_no_neighbour_the_large_datagrams_of_an_old_image(tmp_path
         mesh.converge()
         eventually(lambda: answers(a.host, a.address, c.address), "small packets to pass")
         assert c.status()["counters"]["rejects"]["malformed"] == 0
-        is_served = answers(a.host, a.address, c.address, size=1372)
+        is_served = answers(a.host, a.address, c.address, size=old_bytes - 100)
         assert c.status()["counters"]["rejects"]["malformed"] == 0
         assert is_served or b.status()["counters"]["drops"]["too_big"] > 0
-    with known_bug("old-image-datagram-size"):
+    if old_bytes == 1472:
         assert is_served
+    else:
+        with known_bug("old-image-datagram-size"):
+            assert is_served

@@ -7,6 +7,13 @@
 
 namespace tallymesh::link {
 
+// Whatever its own size of datagrams, a router carries what the usual size holds, and cuts it for each link. Not more,
+// as anyone could then send frames that hold a thin link for longer than its dead time.
+constexpr size_t largest_frame_taken(size_t accepted_datagram_bytes) {
+  constexpr size_t kUsualDatagram = 1472;
+  return wire::largest_frame(std::max(accepted_datagram_bytes, kUsualDatagram));
+}
+
 // Secret: see crypto::UniversalHash.
 struct ContentHash {
   crypto::UniversalHash::Value value{};
