@@ -1,0 +1,23 @@
+// What a router advertises of how slow its links are.
+#include "routing/flooding.h"
+
+namespace tallymesh::routing {
+
+Duration Flooding::slowest_link() const {
+  Duration slowest{};
+  for (const auto& link : links_.all()) {
+    const auto reading = link->state() == link::State::kUp ? link->clock_reading() : std::nullopt;
+    if (reading) slowest = std::max(slowest, reading->round_trip() / 2);
+  }
+  return std::min(slowest, limits::kLargestSkew);
+}
+
+// Others reckon by it how long a record takes. A shortage of CPU looks the same, and more news would only add to it.
+void Flooding::watch_delays() {
+  const bool is_overloaded = links_.overload().has(link::kLagging | link::kStorm);
+  const bool is_slower = slowest_link() > topology_.node(self_.id()).slowest + limits::kNotablySlower;
+  if (!is_slower || is_overloaded || is_leaving_) as_advertised_at_ = clock_.now();
+  if (clock_.now() > as_advertised_at_ + limits::kDelta * 1s) readvertise(News::kGood);
+}
+
+}  // namespace tallymesh::routing
