@@ -1,10 +1,14 @@
-# avoid-yields-to-a-flap
+# avoid-yields-to-a-flap: traffic crossed an avoided router after the other way had flapped
 
-**State:** not reached.
-**Known issue:** After the other way has flapped, traffic crosses an avoided router for 30 s more.
+**State:** fixed.
 
-**How it showed.** A tester showed it on real routers, with a control that passes.
+**How it showed.** A tester showed it on real routers. A link of the other way was cut three times, and for 30 s after it was sound again all traffic crossed the router that the operator had ordered it off.
 
-**Cause.** An order costs no more in `RouteTable::add_drains` than an ingress's own suspicion can.
+**Cause.** An order cost as much as one level of an ingress's own suspicion, and a suspect whose trouble goes on costs up to five.
 
-**Test.** [The tester's script](../../tests/finds/operator/avoid-yields-to-a-flap) is expected to fail. It has the steps.
+**Fix.** Orders have a tier of their own, `kOrdered`, which outweighs twelve suspects at the highest level. A bar is 128 times that, so an order on every router of the longest route still cuts nobody off.
+To make room, a bar is now 2^62, and every sum of penalties stops there.
+
+**Test.** `AnOrderToAvoid.HoldsThoughTheOtherWayHasFlapped` and `Steering.AnOrderOutweighsSuspectsWhoseTroubleGoesOnAndOnYetCutsNobodyOff`.
+
+**Cost.** A suspect whose trouble goes on outweighs 32 `lossy` segments, in place of 64. Traffic stays with a dropper for which the only other way is avoided, until the dropper is blamed or the order ends.

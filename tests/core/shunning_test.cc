@@ -206,5 +206,20 @@ TEST(ASuspectWhoseTimeIsUp, GetsItsVictimBackOnlyOnceCopiesHavePassed) {
   EXPECT_NEAR(mesh.share_through(0, 9, 1), 1, 1e-6);
 }
 
+TEST(ASuspectWhoseTimeIsUp, GetsNoMoreCopiesOnceItIsToBeAvoided) {
+  FluidMesh mesh({{0, 1, 100}, {1, 9, 100}, {0, 2, 100, 2}, {2, 9, 100, 2}});
+  mesh.offer(0, 9, 10);
+  mesh.steering(0).on_suspicion({route({0, 1, 9}), {RouterId{1}}, "it dropped", mesh.now()});
+  const auto is_copying = [&] {
+    mesh.skip(100ms);
+    return mesh.steering(0).trials().route_of_copy(RouterId{9}, {}, 0, 100) != nullptr;
+  };
+  mesh.run(limits::kDetourTime + 1min);
+  ASSERT_TRUE(is_copying());
+  mesh.avoid({route({1})});
+  mesh.run(1s);
+  EXPECT_FALSE(is_copying());
+}
+
 }  // namespace
 }  // namespace tallymesh::steer

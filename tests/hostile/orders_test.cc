@@ -69,6 +69,41 @@ TEST(AnOrderToAvoid, LeavesTheOnlyWayInUse) {
   EXPECT_EQ(mesh.run.route_of_stream("acme"), mesh.map.route({"a", "b", "x", "c", "z"}));
 }
 
+TEST(AnOrderToAvoid, HoldsThoughTheOtherWayHasFlapped) {
+  OrderedMesh mesh(
+      "{at_s: 5, cut: [[y, c]], for_s: 1.5}, {at_s: 11, cut: [[y, c]], for_s: 1.5}, "
+      "{at_s: 17, cut: [[y, c]], for_s: 1.5}");
+  ASSERT_EQ(mesh.hand("z", mesh.avoid({"x"}, 1h)), "");
+  const uint32_t links = mesh.status("a").links_up();
+  mesh.wait(15s);
+  for (int second = 0; second < 60 && mesh.status("a").links_up() < links; ++second) mesh.wait(1s);
+  for (int second = 0; second < 30; ++second) {
+    mesh.wait(1s);
+    ASSERT_FALSE(mesh.uses_x()) << second;
+  }
+}
+
+TEST(AnOrderToAvoid, KeepsTheCopiesThatTestAnAccusedRouterAwayToo) {
+  Sketch map;
+  map.line({"a", "x", "z"}).line({"a", "b", "z"}, "cost: 50, delay_ms: 5").line({"x", "v", "z"});
+  sim::Simulation run(map.scenario(1, R"(
+duration_s: 20
+protocol: {k: 1, max_compromised: 1}
+traffic: {pps_per_router: 0, streams: [{name: acme, from: a, to: z, pps: 100}]}
+events: [{at_s: 5, attack: {routers: [x], action: alter, rate: 0.1, cover: none}}])"));
+  run.run_until(2s);
+  pb::Order order;
+  order.set_kind(pb::Order::AVOID);
+  order.add_names("v"), order.add_routers(number(map["v"]));
+  order.set_issued_ms(static_cast<uint64_t>(1000 * run.router("a")->status(Router::Detail::kBrief).mesh_time()));
+  order.set_lasts_s(3600);
+  ASSERT_EQ(run.router("a")->submit_order(wire::sign(order, run.plan().operator_key())), "");
+  run.run_until(15s);
+  const pb::Status v = run.router("v")->status(Router::Detail::kBrief);
+  ASSERT_THAT(v.exclusions(), testing::Not(testing::IsEmpty()));
+  EXPECT_EQ(v.counters().packets_forwarded(), 0);
+}
+
 TEST(AnOrderToAvoid, OutlastsALostDiskAndARestartOfTheWholeMesh) {
   OrderedMesh mesh("{at_s: 5, crash: [a], for_s: 1, disk: empty}, {at_s: 15, crash: [a, b, x, y, c, z], for_s: 1}");
   ASSERT_EQ(mesh.hand("a", mesh.avoid({"x"}, 1h)), "");

@@ -56,7 +56,7 @@ class Ways {
 
 // Charges the segments that end at this router, and enters those that begin there.
 Way step(const Way& from, RouterId to, Penalty cost, const SegmentIndex<Penalty>& segments) {
-  Way way{from.route, from.distance + cost, from.is_clear, {}, from.inside};
+  Way way{from.route, std::min(kBarred, from.distance + cost), from.is_clear, {}, from.inside};
   if (from.route.size() > 1 && !segments.from(from.route.back()).empty()) way.is_clear = false;
   way.route.push_back(to);
   for (const auto& [entry, followed] : from.entered) {

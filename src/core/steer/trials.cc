@@ -97,6 +97,10 @@ void Trials::end(RouterId egress, bool is_cleared) {
   known.next_trial = clock_.now() + known.pause;
 }
 
+void Trials::call_off(const std::function<bool(const Route&)>& is_closed) {
+  std::erase_if(running_, [&](const auto& one) { return is_closed(one.second.of.route); });
+}
+
 void Trials::forget_old() {
   const Instant now = clock_.now();
   // One whose copies all go unanswered would hold its place for ever.
