@@ -1,6 +1,5 @@
 // An ingress whose one wide link led to the attacker is left with thin links that are all overloaded.
 #include "hostile/sketch.h"
-#include "known_bug.h"
 
 namespace tallymesh::attack {
 namespace {
@@ -31,8 +30,7 @@ events: [{{at_s: 8, attack: {{routers: [hub], action: drop, rate: 0.02, customer
 }
 
 TEST(AVictimWhoseHubIsConvicted, SpreadsOverTheOverloadedLinksUntilItLosesNothing) {
-  const double loss = settled_loss_of_the_victim(0);
-  known_bug("bunched-victim", [&] { EXPECT_LT(loss, 0.05); });
+  EXPECT_LT(settled_loss_of_the_victim(0), 0.05);
 }
 
 TEST(AVictimWhoseHubIsConvicted, SpreadsInALargeMesh) { EXPECT_LT(settled_loss_of_the_victim(50), 0.05); }
