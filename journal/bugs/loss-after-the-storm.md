@@ -1,6 +1,6 @@
 # loss-after-the-storm: a stream goes on losing a few percent after every fault is over
 
-**State:** tried and failed.
+**State:** partly fixed; the rest was tried and failed.
 **Known issue:** On links that are sized to their load, a stream can still lose up to 13% a minute after an overload has ended, where it used to lose nothing.
 
 **How it showed.** The acceptance scenario `calm-after-storm` misses its limit of 2% on `settled_loss`, on its own seed, and with 5.3% on seed 101. Fixes caused this.
@@ -23,4 +23,17 @@ The patch beside that page takes it to 1 of 6.
 **Later.** [To put a queue that spares nobody only in doubt](../suspicion.md) took the misses from 3 of 6 seeds to 1 of 9. It is not in the router, as `long-flows` then failed.
 
 Tried again, only for egresses with no rescued customer: 1 of 8 seeds missed, with 2.1%, where 5 of the same 8 did, with up to 6.8%. Those five were chosen for having missed.
-[A narrower form](loss-after-the-storm.patch) held `long-flows` on five seeds, together with [a change to the queue](victim-in-a-cascade.md). It has not been measured by itself, and is not in the router.
+
+**Fix.** A narrower form of that is in the router. In a mesh of up to 64 routers, a queue that drops a victim's packets and those beside them is only put in doubt, unless the egress has a rescued customer.
+`AQueueThatDropsAVictim.IsASuspectOnlyIfItSparesThePacketsBesideIt` shows the rule. These are its own seed and seeds 101 to 119, with the fix of [bunched-victim](bunched-victim.md) in the second row too:
+
+| | misses of 20 | mean `settled_loss` | worst |
+|---|---|---|---|
+| before | 9 | 1.8% | 6.8% |
+| after | 3 | 0.9% | 5.2% |
+
+`long-flows` held on all six seeds that were run.
+
+**What is left.** Those three misses were not traced. Large meshes keep the old rule, as it has not been measured in them.
+
+**Cost.** A dropper that keeps the order of a queue, and spares nobody, gets its victim back if the detour loses more.

@@ -23,3 +23,4 @@ A tester found with faked outputs that a run which holds, another check or anoth
 **Why `long-flows` misses,** traced on seed 19. The victim needs a sixth of the link from fr to ch, and is owed a third. But the rescued count as short of that only in a queue of over 32 KiB, and CoDel drops from this one at 15 to 31 kB.
 [Without that condition](victim-in-a-cascade-short-queue.patch), the victim lost 12 packets after second 20 on five seeds, where it lost 286. It is not in the router: `AConvictedHog.CostsNoStreamItsShare` then lost 2.4%, where 0.5% is allowed.
 That was not traced, and both builds had changes to steering too.
+On later code that test lost 2.2% with the patch, on links of 3.3 Mbit/s. The same scenario at full size, on links of 20 Mbit/s, lost nothing on its own seed. So the next thing to try is the patch only on links whose 5 ms hold more than a few frames.

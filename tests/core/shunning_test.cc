@@ -24,6 +24,32 @@ TEST(ACongestedRouter, IsLeftByTrafficThatLosesNothingUntilItIsNoLongerSo) {
   EXPECT_NEAR(mesh.share_through(0, 9, 1), 1, 1e-6);
 }
 
+// Router 1 pleads overflow for a tenth of a protected customer's packets, and for as many of another's or none.
+bool is_suspected_for_its_overflow(bool spares_the_other) {
+  FluidMesh mesh = three_ways();
+  mesh.offer(0, 9, 1);
+  mesh.run(2s);
+  using Fate = tally::Outcome::Fate;
+  for (int report = 0; report < 20; ++report) {
+    mesh.skip(300ms);
+    std::vector<tally::Outcome> outcomes;
+    for (uint32_t packet = 0; packet < 200; ++packet) {
+      const bool is_victim = packet % 2 == 0;
+      const bool is_lost = packet % 20 < 2 && (is_victim || !spares_the_other);
+      outcomes.push_back({static_cast<CustomerId>(packet % 2), tally::kNoBucket,
+                          is_lost ? Fate::kCongestion : Fate::kArrived, is_lost, packet % 2,
+                          wire::stamp_time(MeshTime(report * 300ms)), is_victim});
+    }
+    mesh.steering(0).on_outcomes(route({0, 1, 9}), outcomes);
+  }
+  return mesh.steering(0).suspects().holds(RouterId{9}, RouterId{1});
+}
+
+TEST(AQueueThatDropsAVictim, IsASuspectOnlyIfItSparesThePacketsBesideIt) {
+  EXPECT_TRUE(is_suspected_for_its_overflow(true));
+  EXPECT_FALSE(is_suspected_for_its_overflow(false));
+}
+
 TEST(ACongestedRouter, IsLeftOnlyWhileFewOthersAreSo) {
   FluidMesh mesh = three_ways();
   mesh.offer(0, 9, 50);

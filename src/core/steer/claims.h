@@ -32,6 +32,7 @@ class Claims {
     Whose victim;
     double loss = 0;          // the share of the route's packets that it dropped meanwhile
     bool is_glaring = false;  // it spared the packets beside the victim's
+    bool is_shared = false;   // it dropped those too
   };
 
   Claims(const Clock& clock, Fits fits) : clock_(clock), fits_(std::move(fits)) {}

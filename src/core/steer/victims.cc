@@ -7,8 +7,11 @@ namespace tallymesh::steer {
 
 void Steering::watch_for_victims(const Route& route, std::span<const tally::Outcome> outcomes) {
   if (table_.observe_only()) return;
-  if (const auto doubt = claims_.on_outcomes(route, outcomes); doubt && had_room_for(route, *doubt))
-    doubt_queue(route, *doubt, Suspects::Grounds::kOverflow);
+  if (const auto doubt = claims_.on_outcomes(route, outcomes); doubt && had_room_for(route, *doubt)) {
+    // Large meshes have not been measured with it: see journal/bugs/loss-after-the-storm.md.
+    const bool seems_full = doubt->is_shared && !claims_.has_rescued(route.back()) && !is_large(table_.topology());
+    seems_full ? shun_queue(route, route[doubt->position]) : doubt_queue(route, *doubt, Suspects::Grounds::kOverflow);
+  }
   const auto was_long = [&](const tally::Outcome& loss) { return was_in_a_long_line(route, loss); };
   if (const auto doubt = drop_order_.on_outcomes(route, outcomes, was_long))
     doubt_queue(route, *doubt, Suspects::Grounds::kDropsOutOfTurn);
@@ -128,6 +131,16 @@ void Steering::doubt_queue(const Route& route, const Claims::Doubt& doubt, Suspe
     if (bucket.bps > 0 && !std::exchange(bucket.is_away, true)) bucket.verdicts = planner_.public_risk(bucket.route);
   }
   check_routes(route.back(), known);
+}
+
+// A queue that spares nobody is most often just full. As a suspect it would keep traffic on detours that lose more.
+void Steering::shun_queue(const Route& route, RouterId router) {
+  shunned_.doubt(route.back(), router, clock_.now() + limits::kDetourTime);
+  for (Bucket& bucket : destination(route.back()).buckets) {
+    if (bucket.route != route) continue;
+    if (bucket.pressure(clock_.now()) > 0) bucket.patience = 0;
+    if (!bucket.leave_at) bucket.leave_at = clock_.now();
+  }
 }
 
 // Verdicts are public, so a dropper can behave until it is readmitted. Its victims have no need to find that out.
