@@ -14,6 +14,7 @@ The kernel is asked only for static routes into the device, so it hands over non
 | A source on each route | Linux deletes an IPv4 route with its source, so customers would lose theirs whenever VRRP moves an address |
 | **A second route with the source, one metric lower** | Twice the routes, but only where the kernel would choose wrongly. A routing daemon must be told the source for its own |
 | IPv6 address labels | Not built. To make one address win on this device changes which wins on the others |
+| A rule that sends lookups with no source yet to a table of one route, if the main table's answer is the device (`suppress_ifgroup`) | Not built. It would cover a routing daemon's routes. But it also catches destinations with no route, and rules outlive the device |
 | Source NAT in the firewall | Not built. It turns on connection tracking, and cannot tell an address that a program has chosen |
 
 ## Aggregates
@@ -27,3 +28,5 @@ The kernel is asked only for static routes into the device, so it hands over non
 
 FRR takes the top byte for a distance. 254 loses even to a floating static route, and leaves 255 to the unreachable default route that FRR's manual puts in a VRF.
 It also loses to iBGP, so an egress that announces the prefix of its own next hop might have displaced the route to it. FRR does not install such a route.
+
+That metric also lost to routes that are meant as a last resort, which cut such hosts off: see [last-resort-wins](bugs/last-resort-wins.md).

@@ -30,3 +30,5 @@ So no part beats a route that the whole did not, and the three exceptions and th
 **Test.** The two expected failures in `test_open_edges.py` now pass. `test_an_aggregate_is_in_parts_just_while_it_would_take_a_routers_own_customers` in [test_own_routes.py](../../tests/e2e/test_own_routes.py) adds and deletes a route between the two. `MeshRoutesTest` replaces the two tests of keygen that are named above.
 
 **Cost.** The parts follow a change of the host's routes at the next look, as a rule within a second. Round a single address they are up to 31 routes in IPv4, and 127 in IPv6.
+
+**A second reader** checked that `MeshRoutesTest` has the cases of the two tests of keygen that it replaces, and the edits to `test_open_edges.py`.

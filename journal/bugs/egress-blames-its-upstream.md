@@ -17,3 +17,5 @@ A wider one may mean the egress's own customer, so the drop is `undelivered`, wh
 The case with an aggregate now passes, and `test_of_a_source_that_is_certified_to_nobody_it_goes_by_its_hosts_route` has a source from BGP.
 
 **Cost.** A customer with several sites that is named by one aggregate is no longer named at an egress, until its sites are listed.
+
+**A second reader** checked the edits to `test_complaint.py`: they only take marks off and add cases.

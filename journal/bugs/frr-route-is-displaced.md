@@ -10,4 +10,4 @@
 
 **Test.** `test_a_route_of_frr_to_the_same_prefix_wins_even_a_floating_one` in [test_own_routes.py](../../tests/e2e/test_own_routes.py). The next there checks that an iBGP route does not displace the one by which its own next hop is reached.
 
-**Cost.** A route of the host's to the same prefix that used to lose now wins: one of FRR's, or one with a metric over 2048.
+**Cost.** A route of the host's to the same prefix that used to lose now wins: one of FRR's, or one of BIRD's with a metric over 2048. [Last resorts](last-resort-wins.md) still lose.

@@ -11,3 +11,5 @@
 **Test.** `test_a_host_without_ipv6_takes_a_reload_that_adds_an_ipv6_route` in [test_own_routes.py](../../tests/e2e/test_own_routes.py). `test_a_reload_that_is_refused_changes_nothing` used this refusal. It now gets one from an MTU that is too small for IPv6, and asserts the same.
 
 **Cost.** None.
+
+**A second reader** checked the edit to `test_reloads.py`: the kernel still refuses a route there, and the reload changes nothing.

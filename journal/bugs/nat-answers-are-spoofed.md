@@ -16,3 +16,6 @@ And a warning held 8 bytes of the packet, which for BFD leaves little more than 
 
 **Cost.** A spoofed packet takes two writes, counts about a second later, and is no longer reported to its ingress as `undelivered`. A forged fragment keeps the true sender's datagram of that number from the host for a minute.
 So `test_translated_addresses.py` gives each datagram a number of its own, and `test_open_edges.py` waits for the count.
+
+**A second reader** checked those two tests, and `egresses_test.cc`, whose case of a customer's packet is now the firewall's to decide. They are as strict. The fix had let [a forged fragment in](forged-fragment-finishes-a-datagram.md).
+A flood of forgeries, at the 80,000 a second that three cores let through, did not fill the warnings. Whoever can guess a packet's first 20 bytes past its IP header, as of some tunnels, can still have it refused.

@@ -11,3 +11,5 @@
 **Test.** `test_ipv6_routes_come_back_although_the_kernel_has_removed_them_in_silence` in [test_own_routes.py](../../tests/e2e/test_own_routes.py).
 
 **Cost.** A reading of the whole table whenever one of `tallyd`'s routes is deleted.
+
+**A second reader** checked the moved test. The step that it lost, in which the kernel tells of the removal, is the case `ipv6_off` in `test_stale_routes.py`.

@@ -26,7 +26,9 @@ namespace {
 // take the packet itself, after any translation. So a packet with another's source follows a warning: a copy with no
 // hops left. It then bears a priority until it is routed. A warning holds enough of the packet that nobody can guess
 // the true sender's next one, and have that refused. One about a later fragment holds for the whole datagram, as long
-// as the kernel keeps fragments. While warnings find no room, all such packets bear the priority.
+// as the kernel keeps fragments. While warnings find no room, all such packets bear the priority. A datagram that is
+// put together has only its first fragment's, so once one has begun without it, later fragments that bear it are
+// dropped.
 //
 // A policy rule may give the host a packet for an address that is not its own, as for a transparent proxy. That shows
 // only after routing, so its source is checked then.
@@ -166,6 +168,7 @@ constexpr std::string_view kRulesOfFamily = R"(
   set warned{v} {{ typeof {pair} . {long}; {warnings} timeout 1s; }}
   set warned_short{v} {{ typeof {pair} . {short}; {warnings} timeout 1s; }}
   set warned_fragments{v} {{ typeof {pair} . {datagram}; {warnings} timeout 1m; }}
+  set begun{v} {{ typeof {pair} . {datagram}; {warnings} timeout 1m; }}
   chain note_warning{v} {{
     {is_later_fragment} update @warned_fragments{v} {{ {pair} . {datagram} }} accept
     {is_later_fragment} update @all_fragments {{ meta nfproto }} accept
@@ -176,14 +179,26 @@ constexpr std::string_view kRulesOfFamily = R"(
   }}
   chain heed_warnings{v} {{
     {ip} {hops} 0 drop
-    {is_fragment} {pair} . {datagram} @warned_fragments{v} meta priority set {warned}
-    {is_fragment} meta nfproto @all_fragments meta priority set {warned}
+    {is_fragment} goto heed_for_fragment{v}
+    goto heed_by_header{v}
+  }}
+  chain heed_for_fragment{v} {{
+    {pair} . {datagram} @warned_fragments{v} meta priority set {warned}
+    meta nfproto @all_fragments meta priority set {warned}
+    {is_later_fragment} meta priority {warned} {pair} . {datagram} @begun{v} goto spoofed
     {is_later_fragment} accept
+    jump heed_by_header{v}
+    meta priority {warned} accept
+    fib daddr type != local accept
+    update @begun{v} {{ {pair} . {datagram} }} accept
+    meta priority set {warned}
+  }}
+  chain heed_by_header{v} {{
     meta nfproto @warned_of_all meta priority set {warned}
     {pair} . {long} @warned{v} meta priority set {warned}
-    {is_long} accept
+    {is_long} return
     {pair} . {short} @warned_short{v} meta priority set {warned}
-    {has_header} accept
+    {has_header} return
     meta priority set {warned}
   }}
   {flows}

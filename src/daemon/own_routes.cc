@@ -18,9 +18,10 @@ constexpr Duration kShortestPause = 1s;
 constexpr Duration kLongestPause = 10s;
 constexpr int kPausePerWork = 100;
 constexpr Duration kBurstOfNews = 5ms;
+constexpr Duration kTimeToMissRoutes = 1s;
 constexpr int kMostQuestions = 16;  // about one prefix
 
-// Earlier versions gave it to their routes, and to addresses that they copied to the device, which outlives an upgrade.
+// Earlier versions gave it to addresses that they copied to the device, which outlives an upgrade.
 constexpr uint32_t kFormerMetric = 2048;
 
 bool is_for_lack_of_ipv6(const std::system_error& error) {
@@ -28,13 +29,18 @@ bool is_for_lack_of_ipv6(const std::system_error& error) {
 }
 
 // The length of the host's longest route that holds all of the prefix, or 0 if none shows. The kernel answers only for
-// one address at a time, so the routes within the prefix are stepped over.
-uint8_t length_of_hosts_route(const wire::Prefix& prefix) {
+// one address at a time, so the routes within the prefix are stepped over. A last resort counts as one bit shorter,
+// as it loses to an aggregate of its own length.
+uint8_t length_of_hosts_route(const LastResorts& last_resorts, const wire::Prefix& prefix) {
   wire::Address address = prefix.address;
   for (int asked = 0; asked < kMostQuestions; ++asked) {
     const auto route = route_towards(address);
     if (!route) return 0;
-    if (route->prefix.length <= prefix.length) return OwnRoutes::is_own(route->metric) ? 0 : route->prefix.length;
+    if (route->prefix.length <= prefix.length) {
+      if (OwnRoutes::is_own(route->metric) || route->prefix.length == 0) return 0;
+      return route->prefix.length -
+             (route->metric > LastResorts::kRank && last_resorts.ranked_lower.contains(route->prefix));
+    }
     address = last_address_in(wire::Prefix::covering(address, route->prefix.length));
     if (address == last_address_in(prefix)) return prefix.length;
     for (auto byte = address.rbegin(); ++*byte == 0;) ++byte;
@@ -85,18 +91,44 @@ void OwnRoutes::on_news() {
   news_.notify_one();
 }
 
+void OwnRoutes::set_last_resorts(LastResorts last_resorts) {
+  {
+    const std::lock_guard lock(news_mutex_);
+    last_resorts_ = std::move(last_resorts);
+  }
+  on_news();
+}
+
 void OwnRoutes::follow(const std::stop_token& stop) {
   for (Duration work{};;) {
     std::unique_lock lock(news_mutex_);
     news_.wait_for(lock, stop, std::clamp(kPausePerWork * work, kShortestPause, kLongestPause),
                    [this] { return has_news_; });
     news_.wait_for(lock, stop, std::clamp(work, kBurstOfNews, kShortestPause), [] { return false; });
+    if (is_device_back_.exchange(false)) {
+      lock.unlock();
+      withdraw();
+      lock.lock();
+      news_.wait_for(lock, stop, kTimeToMissRoutes, [] { return false; });
+    }
     if (stop.stop_requested()) return;
     has_news_ = false;
     lock.unlock();
     const Duration before = processor_time(CLOCK_THREAD_CPUTIME_ID);
     look_and_report();
     work = processor_time(CLOCK_THREAD_CPUTIME_ID) - before;
+  }
+}
+
+// A device that goes down takes its IPv4 routes along in silence. If it is soon back, FRR puts its own back only once
+// it has heard that the route to their next hop is gone. So that is put back, and removed for all to hear.
+void OwnRoutes::withdraw() {
+  look_and_report();
+  const std::lock_guard lock(mutex_);
+  try {
+    for (const PlainRoute& route : read_own_routes()) remove_route(device_, route);
+  } catch (const std::system_error&) {
+    return;  // the next look tells why
   }
 }
 
@@ -119,14 +151,12 @@ std::string OwnRoutes::look(bool is_trial) {
   const std::vector<AssignedAddress> addresses = read_addresses();
   mend_addresses(addresses);
   absl::flat_hash_map<std::pair<wire::Prefix, uint32_t>, PlainRoute> found;
-  for (const PlainRoute& route : read_plain_routes(device_)) {
-    if (is_own(route.metric) || (is_first_look_ && route.metric == kFormerMetric))
-      found[{route.prefix, route.metric}] = route;
-  }
+  const std::vector<PlainRoute> own = read_own_routes();
+  for (const PlainRoute& route : own) found[{route.prefix, route.metric}] = route;
   std::string refusal;
   absl::flat_hash_set<wire::Prefix> held;
   absl::flat_hash_set<wire::Prefix> refused;
-  for (const PlainRoute& route : wanted_routes(addresses)) {
+  for (const PlainRoute& route : wanted_routes(addresses, known_last_resorts(own))) {
     const auto there = found.extract({route.prefix, route.metric});
     const bool is_main = route.metric == kMetric;
     if (!there && is_main && held_.contains(route.prefix)) has_lost_ = true;
@@ -159,24 +189,43 @@ void OwnRoutes::mend_addresses(const std::vector<AssignedAddress>& addresses) co
   if (!has_placeholder) add_address(device_, Tun::kPlaceholderAddress, "give " + device_name(device_) + " an address");
 }
 
-OwnRoutes::Prefixes OwnRoutes::wanted_prefixes() const {
+OwnRoutes::Prefixes OwnRoutes::wanted_prefixes(const LastResorts& last_resorts) const {
   Prefixes whole = terms_.routes;
   if (terms_.learns) std::ranges::copy(routes_into_mesh(others_, terms_.certified), std::back_inserter(whole));
   if (!terms_.splits) return whole;
   Prefixes kept_out = terms_.certified;
   std::ranges::copy(terms_.neighbors, std::back_inserter(kept_out));
-  return route_around(whole, kept_out, length_of_hosts_route);
+  return route_around(whole, kept_out, std::bind_front(length_of_hosts_route, std::cref(last_resorts)));
 }
 
-std::vector<PlainRoute> OwnRoutes::wanted_routes(const std::vector<AssignedAddress>& addresses) const {
+std::vector<PlainRoute> OwnRoutes::read_own_routes() const {
+  std::vector<PlainRoute> routes = read_plain_routes(device_);
+  std::erase_if(routes, [](const PlainRoute& route) { return !is_own(route.metric); });
+  return routes;
+}
+
+LastResorts OwnRoutes::known_last_resorts(std::span<const PlainRoute> own) {
+  const std::lock_guard lock(news_mutex_);
+  return last_resorts_ ? *last_resorts_ : LastResorts::shown_by(own);
+}
+
+// No metric beats a null route of FRR's without making FRR withdraw it, and so hide it. The prefix's halves do.
+std::vector<PlainRoute> OwnRoutes::wanted_routes(const std::vector<AssignedAddress>& addresses,
+                                                 const LastResorts& last_resorts) const {
   const MeshSources sources = sources_into_mesh(addresses, device_, terms_.certified, others_);
   std::vector<PlainRoute> routes;
   absl::flat_hash_set<wire::Prefix> seen;
-  for (const wire::Prefix& prefix : wanted_prefixes()) {
-    if (!seen.insert(prefix).second) continue;
+  const auto add = [&](const wire::Prefix& prefix) {
+    if (!seen.insert(prefix).second) return;
     routes.push_back({prefix, kMetric});
-    if (const auto& source = wire::is_ipv4(prefix.address) ? sources.ipv4 : sources.ipv6)
-      routes.push_back({prefix, kMetricWithSource, source});
+    const auto& source = wire::is_ipv4(prefix.address) ? sources.ipv4 : sources.ipv6;
+    const bool must_outrank = last_resorts.ranked_lower.contains(prefix);
+    if (source || must_outrank)
+      routes.push_back({prefix, must_outrank ? LastResorts::kRank : kMetricWithSource, source});
+  };
+  for (const wire::Prefix& prefix : wanted_prefixes(last_resorts)) {
+    add(prefix);
+    if (prefix.length < 128 && last_resorts.null_routed.contains(prefix)) std::ranges::for_each(halves_of(prefix), add);
   }
   return routes;
 }

@@ -7,7 +7,7 @@
 #include <condition_variable>
 #include <thread>
 
-#include "daemon/rtnetlink.h"
+#include "daemon/last_resorts.h"
 #include "operator/daemon_config.h"
 
 namespace tallymesh {
@@ -22,7 +22,10 @@ class OwnRoutes {
   static constexpr uint32_t kMetric = 4'270'000'000;
   // A route that names a source goes with that address. So it is a second one, and customers never miss theirs.
   static constexpr uint32_t kMetricWithSource = kMetric - 1;
-  static bool is_own(uint32_t metric) { return metric == kMetric || metric == kMetricWithSource; }
+  // The second one has the metric LastResorts::kRank instead, source or not, where it must beat such a route.
+  static bool is_own(uint32_t metric) {
+    return metric == kMetric || metric == kMetricWithSource || metric == LastResorts::kRank;
+  }
 
   OwnRoutes(unsigned device, const DaemonConfig& config, Alarm alarm);
   // Returns once the kernel has the routes.
@@ -33,8 +36,10 @@ class OwnRoutes {
   void reconfigure(const DaemonConfig& config);
   void set_certified_to_others(Prefixes prefixes);
 
-  // These two never wait.
+  // These never wait.
   void on_news();
+  void on_device_back() { is_device_back_ = true; }
+  void set_last_resorts(LastResorts last_resorts);
   // Whether a route has gone since the last call. Other programs' routes may have gone with it, as silently.
   bool take_loss() { return has_lost_.exchange(false); }
 
@@ -50,10 +55,14 @@ class OwnRoutes {
   };
 
   void follow(const std::stop_token& stop);
+  void withdraw();
   void look_and_report();
   std::string look(bool is_trial);
-  Prefixes wanted_prefixes() const;
-  std::vector<PlainRoute> wanted_routes(const std::vector<AssignedAddress>& addresses) const;
+  Prefixes wanted_prefixes(const LastResorts& last_resorts) const;
+  std::vector<PlainRoute> wanted_routes(const std::vector<AssignedAddress>& addresses,
+                                        const LastResorts& last_resorts) const;
+  LastResorts known_last_resorts(std::span<const PlainRoute> own);
+  std::vector<PlainRoute> read_own_routes() const;
   void mend_addresses(const std::vector<AssignedAddress>& addresses) const;
 
   unsigned device_;
@@ -66,9 +75,11 @@ class OwnRoutes {
   bool is_first_look_ = true;
   std::string last_refusal_;
   std::atomic<bool> has_lost_ = false;
-  std::mutex news_mutex_;
+  std::atomic<bool> is_device_back_ = false;
+  std::mutex news_mutex_;  // for these three
   std::condition_variable_any news_;
   bool has_news_ = false;
+  std::optional<LastResorts> last_resorts_;
   std::jthread thread_;
 };
 

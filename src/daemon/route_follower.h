@@ -48,8 +48,10 @@ class RouteFollower {
   std::atomic<int> unapplied_batches_ = 0;
   std::atomic<bool> is_reading_ = true;  // or must read all again
   HiddenDeletions hidden_deletions_;
+  LastResortFinder last_resorts_;
   size_t resyncs_ = 0;
   bool is_in_doubt_ = true;
+  bool is_device_up_ = true;
   Instant next_expiry_ = Instant::max();  // of a route that may lead into the mesh
   std::stop_token stop_;
   std::jthread thread_;

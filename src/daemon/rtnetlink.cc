@@ -267,6 +267,17 @@ std::optional<uint32_t> table_in(const nlmsghdr& message) {
   return Attributes(message, sizeof(rtmsg)).number(RTA_TABLE);
 }
 
+bool is_unicast_route_of_bird(const nlmsghdr& message) {
+  const auto route = header_of<rtmsg>(message);
+  return route.rtm_protocol == RTPROT_BIRD && route.rtm_type == RTN_UNICAST;
+}
+
+bool is_null_route_of_frr(const nlmsghdr& message) {
+  constexpr uint8_t kFrrStatic = 196;
+  const auto route = header_of<rtmsg>(message);
+  return route.rtm_protocol == kFrrStatic && route.rtm_type != RTN_UNICAST;
+}
+
 Ways ways_in(const nlmsghdr& message) {
   Ways ways;
   if (message.nlmsg_type == RTM_NEWROUTE) {
@@ -284,7 +295,13 @@ Ways ways_in(const nlmsghdr& message) {
 bool is_about_device_or_addresses(const nlmsghdr& message, unsigned device) {
   if (is_about_route(message)) return header_of<rtmsg>(message).rtm_type == RTN_LOCAL;
   if (message.nlmsg_type == RTM_DELADDR) return true;
-  return message.nlmsg_type == RTM_NEWLINK && std::cmp_equal(header_of<ifinfomsg>(message).ifi_index, device);
+  return says_device_is_up(message, device).has_value();
+}
+
+std::optional<bool> says_device_is_up(const nlmsghdr& message, unsigned device) {
+  const auto link = header_of<ifinfomsg>(message);
+  if (message.nlmsg_type != RTM_NEWLINK || !std::cmp_equal(link.ifi_index, device)) return std::nullopt;
+  return (link.ifi_flags & IFF_UP) != 0;
 }
 
 std::optional<PlainRoute> prefix_and_metric_in(const nlmsghdr& message) {

@@ -39,6 +39,8 @@ inline constexpr uint32_t kAnyTable = 0;
 
 // Of a route.
 std::optional<uint32_t> table_in(const nlmsghdr& message);
+bool is_unicast_route_of_bird(const nlmsghdr& message);
+bool is_null_route_of_frr(const nlmsghdr& message);
 
 // What a route or a nexthop object leads to.
 struct Ways {
@@ -50,6 +52,8 @@ Ways ways_in(const nlmsghdr& message);
 
 // Whether that device has changed, or the host has gained or lost an address.
 bool is_about_device_or_addresses(const nlmsghdr& message, unsigned device);
+// Empty unless it is about that device.
+std::optional<bool> says_device_is_up(const nlmsghdr& message, unsigned device);
 
 struct PlainRoute {
   wire::Prefix prefix;

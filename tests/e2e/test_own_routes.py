@@ -85,6 +85,18 @@ def test_frr_gives_a_customer_the_next_hop_of_the_customers_own_device(pair: Mes
     assert listener and f"{route.partition(' via ')[2].split()[0]}/64" in a.host.run("ip address show vlan10")
 
 
+@pytest.mark.parametrize("prefix, address", [("203.0.113.0/24", "203.0.113.9"), ("3fff::/32", "3fff::9")])
+def test_frr_puts_its_routes_back_after_the_device_has_gone_down_and_up(pair: Mesh, prefix: str, address: str) -> None:
+    a, b = pair
+    pair.start()
+    ingress, egress = Frr(a, [b], 100), Frr(b, [a], 100)
+    egress.announce(prefix)
+    eventually(lambda: "tally0" in way(a, address), "the route")
+    a.host.run("printf 'link set tally0 %s\\n' down up | ip -batch -")
+    eventually(lambda: "tally0" in way(a, address), "the route to come back")
+    assert ingress
+
+
 ANYCAST = {"plain": "10.0.0.53/32 dev lo", "of host scope": "10.0.0.53/32 dev lo scope host",
            "plain ipv6": "2001:db8:2:1::53/128 dev lo nodad",
            "deprecated": "2001:db8:2:1::53/128 dev lo nodad preferred_lft 0"}
@@ -160,7 +172,8 @@ def test_a_start_removes_what_an_earlier_version_has_left_on_the_device(pair: Me
     a.host.run(f"ip address add {a.address6} dev tally0 metric 2048 noprefixroute; ip address add 10.1.0.9 dev tally0")
     a.crash_service()
     addresses = a.host.run("ip address show tally0")
-    assert "2048" not in own_routes(a) and own_routes(a).count(f"metric {OWN_METRIC}") == 2
+    eventually(lambda: "2048" not in own_routes(a), "the old routes to go")  # once the host's are known
+    assert own_routes(a).count(f"metric {OWN_METRIC}") == 2
     assert a.address6 not in addresses and "10.1.0.9" in addresses
 
 

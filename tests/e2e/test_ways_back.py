@@ -149,6 +149,22 @@ def test_no_part_of_a_datagram_reaches_the_host_in_anothers_name(mesh: Mesh, ver
 
 
 @FAMILIES
+@pytest.mark.parametrize("firewall", ["", "ct state new counter"], ids=["plain", "tracking"])
+def test_a_forged_fragment_does_not_finish_a_datagram_that_its_true_sender_has_begun(
+    mesh: Mesh, version: int, firewall: str
+) -> None:
+    a, b, c = mesh
+    here, there = address_of(a, version), address_of(b, version)
+    a.host.run(f"nft 'table inet own {{ chain c {{ type filter hook input priority 0; {firewall}; }}; }}'")
+    with udp_socket(a.host, here, 4784) as listener:
+        for number, ingress, payload in ((1, c, b"forged"), (2, b, b"honest")):
+            first, later = fragments_of(udp(there, here, payload), there, here, number)
+            send_through(a, b, first)
+            send_through(a, ingress, later)
+        assert listener.recv(200) == b"honest"
+
+
+@FAMILIES
 def test_a_forgery_with_the_same_ports_and_checksum_does_not_shut_the_true_sender_out(mesh: Mesh, version: int) -> None:
     a, b, c = mesh
     here, there = address_of(a, version), address_of(b, version)
@@ -165,6 +181,7 @@ def test_a_ruleset_that_is_saved_amid_flows_and_warnings_loads(mesh: Mesh, versi
     with reach_by_rule(a, version, "fwmark 7") as client, udp_socket(b.host, BEYOND_B[version], 3784) as far:
         far.sendto(b"answer", question_that_arrives(client, far))
         client.recv(100)
+    send_through(a, b, next(fragments_of(udp(there, here), there, here, 2)))
     for packet in (*fragments_of(udp(there, here), there, here), udp(there, here, b"\xff" * 40)):
         send_through(a, c, packet)
     a.host.run(f"nft list ruleset > {tmp_path}/saved && unshare --net nft -f {tmp_path}/saved && nft -j list ruleset")
