@@ -28,6 +28,14 @@ TEST(ClockVote, ASiteGivesWayToTheMeshAlthoughMostOfItsNeighboursAreItsOwn) {
   EXPECT_EQ(challenge.offset, -30s);
 }
 
+TEST(ClockVote, ASynchronisedRouterWaitsForAFreshMapUnlessTheStepLeadsToItsOwnHostsTime) {
+  const std::vector votes{running(-1s, {RouterId{0}, 100, 60})};
+  Voter voter{.island = {RouterId{200}, 1, 1, 60}, .is_caught_up = true, .max_compromised = 3, .is_confirmed = true};
+  EXPECT_EQ(strongest_challenge(voter, votes).value_or(Challenge()).wait, limits::kStepTime);
+  voter.adjusted = 1s;
+  EXPECT_EQ(strongest_challenge(voter, votes).value_or(Challenge{.wait = 1h}).wait, 0s);
+}
+
 TEST(ClockVote, TheMeshDoesNotGiveWayToASiteThatHoldsMostOfARoutersNeighbours) {
   EXPECT_FALSE(claim_on({kMesh, true, 1}, {running(30s, kSite), running(30s, kSite), running(30s, kSite)}));
 }
