@@ -24,6 +24,28 @@ std::vector<RouterId> reached_from(const Topology& topology, RouterId router, Ma
   return members;
 }
 
+// Until what is flooded from `router` has reached all of its island. `time_of` is told how many routers it has passed.
+template <typename TimeOf>
+Duration flooding_time(const Topology& topology, RouterId router, TimeOf time_of) {
+  using Arrival = std::tuple<Duration, uint32_t, RouterId>;  // with the routers on its way
+  std::priority_queue<Arrival, std::vector<Arrival>, std::greater<>> arrivals;
+  std::vector<Duration> earliest(topology.size(), Duration::max());
+  Duration last{};
+  if (number(router) < earliest.size()) arrivals.emplace(earliest[number(router)] = 0s, 1, router);
+  while (!arrivals.empty()) {
+    const auto [after, routers, at] = arrivals.top();
+    arrivals.pop();
+    if (after > earliest[number(at)]) continue;
+    last = after;
+    for (const Edge& edge : topology.node(at).edges) {
+      const Duration next = after + time_of(at, edge, routers);
+      if (edge.up && next < earliest[number(edge.to)])
+        arrivals.emplace(earliest[number(edge.to)] = next, routers + 1, edge.to);
+    }
+  }
+  return last;
+}
+
 }  // namespace
 
 std::vector<RouterId> joined_to(const Topology& topology, RouterId router, const IsLeftOut& is_left_out) {
@@ -88,23 +110,23 @@ uint32_t bystanders_in(const Topology& topology, const Route& segment, Instant s
 }
 
 Duration crossing_time(const Topology& topology, RouterId router) {
-  using Arrival = std::tuple<Duration, uint32_t, RouterId>;  // with the routers on its way
-  std::priority_queue<Arrival, std::vector<Arrival>, std::greater<>> arrivals;
-  std::vector<Duration> earliest(topology.size(), Duration::max());
-  Duration last{};
-  if (number(router) < earliest.size()) arrivals.emplace(earliest[number(router)] = 0s, 1, router);
-  while (!arrivals.empty()) {
-    const auto [after, routers, at] = arrivals.top();
-    arrivals.pop();
-    if (after > earliest[number(at)]) continue;
-    last = after;
-    for (const Edge& edge : topology.node(at).edges) {
-      const Duration next = after + wire_time(topology, at, edge.to) + (routers < kShortRoute ? 0s : kRelayTime);
-      if (edge.up && next < earliest[number(edge.to)])
-        arrivals.emplace(earliest[number(edge.to)] = next, routers + 1, edge.to);
-    }
-  }
-  return last;
+  return flooding_time(topology, router, [&](RouterId from, const Edge& edge, uint32_t routers) {
+    return wire_time(topology, from, edge.to) + (routers < kShortRoute ? 0s : kRelayTime);
+  });
+}
+
+size_t bytes_to_fetch(const Topology& topology, RouterId a, RouterId b) {
+  return topology.certificate(a)->envelope.ByteSizeLong() + topology.certificate(b)->envelope.ByteSizeLong();
+}
+
+Duration fetching_time(const Topology& topology, RouterId a, RouterId b) {
+  constexpr int kCrossings = 3;  // the advertisement, the request and the certificate
+  const auto bits = 8.0 * static_cast<double>(bytes_to_fetch(topology, a, b));
+  const auto time_of = [&](RouterId from, const Edge& edge, uint32_t) {
+    const double sending = edge.capacity_bps > 0 ? bits / (limits::kStreamShare * edge.capacity_bps) : 0;
+    return kCrossings * (wire_time(topology, from, edge.to) + kRelayTime) + std::chrono::ceil<Duration>(sending * 1s);
+  };
+  return std::max(flooding_time(topology, a, time_of), flooding_time(topology, b, time_of));
 }
 
 }  // namespace tallymesh::routing

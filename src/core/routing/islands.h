@@ -29,6 +29,11 @@ uint32_t bystanders_in(const Topology& topology, const Route& segment, Instant s
 // a short route. See long_routes.h.
 Duration crossing_time(const Topology& topology, RouterId router);
 
+// The certificates of a link's ends: their size, and how long they take to reach every router. Each fetches them whole
+// before it offers them on.
+size_t bytes_to_fetch(const Topology& topology, RouterId a, RouterId b);
+Duration fetching_time(const Topology& topology, RouterId a, RouterId b);
+
 // The one that most routers advertise.
 Shift usual_shift(const Topology& topology);
 
