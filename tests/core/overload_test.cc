@@ -77,10 +77,21 @@ TEST_F(AnOverloadState, WithACoreOfItsOwnTakesAllBackThoughItsHostStealsAThirdOf
   EXPECT_EQ(overload_.admitted_fraction(), 1);
 }
 
-TEST_F(AnOverloadState, OnASharedCoreShedsOnUntilUnderAQuarterOfItsTimePassesInLongWaits) {
+TEST_F(AnOverloadState, OnASharedCoreTakesAllBackThoughItsHostStealsAThirdOfItsTime) {
+  shares_core_ = true;
+  for (int poll = 0; poll < 10; ++poll) poll_after(150ms);
+  ASSERT_LT(overload_.admitted_fraction(), 0.1);
+  for (int poll = 0; poll < 400; ++poll) poll_after(poll % 7 == 0 ? 60ms : 20ms);
+  EXPECT_EQ(overload_.admitted_fraction(), 1);
+}
+
+TEST_F(AnOverloadState, OnASharedCoreAmidAShortageShedsOnUntilUnderAQuarterOfItsTimePassesInLongWaits) {
   shares_core_ = true;
   const auto wait_long_every = [&](int short_polls) {
-    for (int poll = 0; poll < 2000; ++poll) poll_after(poll % (short_polls + 1) == 0 ? 60ms : 20ms);
+    for (int poll = 0; poll < 2000; ++poll) {
+      overload_.on_witness(wire::router_id(poll % 2), 1);
+      poll_after(poll % (short_polls + 1) == 0 ? 60ms : 20ms);
+    }
     return overload_.admitted_fraction();
   };
   EXPECT_EQ(wait_long_every(6), 1);  // a third of the time does not begin it

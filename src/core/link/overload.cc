@@ -30,10 +30,12 @@ void Overload::on_poll(uint64_t packets_offered, bool shares_core) {
       std::max(saw_stalls_at_, lagged_at_) >= clock_.now() - kLongestAftermath) {
     shortage_at_ = clock_.now();
   }
+  // Long waits that fill under half of its time, with no shortage around it, are of others' making and may never end.
+  const bool is_starved = shares_core && admitted_ < 1 && has(kLagging | kShortage);
   // A lag while no customer sent anything, as in a cold start, is no reason to turn their first packets away.
   follow(admitted_,
          std::exchange(offered_, packets_offered) == packets_offered ? Duration::max() : limits::kBearableLag,
-         shares_core && admitted_ < 1 ? limits::kReadmittingTime : limits::kSheddingTime);
+         is_starved ? limits::kReadmittingTime : limits::kSheddingTime);
   if (admitted_ < 1) shed_at_ = clock_.now();
 }
 
