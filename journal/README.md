@@ -70,6 +70,7 @@ written, so they name mechanisms and files that are gone.
 | [claimants.md](claimants.md) | Why `honest-storm` starved its stream, and a count for each ingress that claims victims | Stands |
 | [thin-links.md](thin-links.md) | Why `excuses` failed: shunning crowded thin links, or one attacker never struck | Both are mended |
 | [repeats.md](repeats.md) | Fast reroute that keeps flows in order | Stands |
+| [handover.md](handover.md) | Resends at every change of way | Stands |
 | [links.md](links.md) | Liveness and flooding on 9,000 links | Stands. The fixed dead time, and avoiding a router that was just lost, were replaced by [penalty](penalty.md) |
 | [thin-flooding.md](thin-flooding.md) | Feeds and offers, appended admissions, and the roster | Stands. It replaces the flooding of bulk news in [links](links.md) |
 | [control-traffic.md](control-traffic.md) | Control bytes by kind, sleeping segments, fewer reports, and a shared signature that lost | Stands. The aim of 0.4% is not reached |

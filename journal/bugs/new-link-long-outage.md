@@ -1,10 +1,13 @@
-# new-link-long-outage
+# new-link-long-outage: a new link cut a stream for 3 s
 
-**State:** not reached.
-**Known issue:** With large certificates and slow links, adding a link cuts the traffic that moves to it for 3 s.
+**State:** fixed.
 
-**How it showed.** A tester showed it on real routers, with a control that passes.
+**How it showed.** A tester added a link to a router with 6,500 prefixes, on links of 1 Mbit/s. A stream was out for 3 s, and lost about 770 packets.
 
-**Cause.** As for new-link-loses-packets: a certificate needs three crossings of each link, and packets outrun it.
+**Cause.** As for [new-link-loses-packets](new-link-loses-packets.md), but each hop took a second.
 
-**Test.** [The tester's script](../../tests/finds/packets/new-link-long-outage) is expected to fail. It has the steps.
+**Fix.** The same. The wait grows with the certificates, to five minutes at most.
+
+**Test.** `ALinkThatIsAdded.IsRefusedNowhereThoughALargeCertificateMustCrossThinLinks` loses 718 of 6,301 packets without the fix. With it 11 overflow, as the certificate itself fills each link for a second.
+
+**Cost.** As there.

@@ -1,10 +1,13 @@
-# quick-restart-no-resend
+# quick-restart-no-resend: a quick restart lost what the link held
 
-**State:** not reached.
-**Known issue:** A transit router that restarts at once loses a few packets that should be resent.
+**State:** fixed.
 
-**How it showed.** A tester showed it on real routers, with a control that passes.
+**How it showed.** A tester stopped a transit router and started it at once. A stream of 90 packets a second lost 3 to 6.
 
-**Cause.** The session ends before it is found silent, and `Session::abandon` does not tell of its frames.
+**Cause.** The new session ended the old one before that was found silent, and `Session::abandon` gave its frames up without a notice.
 
-**Test.** [The tester's script](../../tests/finds/packets/quick-restart-no-resend) is expected to fail. It has the steps.
+**Fix.** Every end of a session sends the notices. See [one rule for every change of way](../handover.md).
+
+**Test.** `ALinkThatIsDownBeforeItIsSilent.CostsNoPacket`, and `test_random_changes.py` on real routers.
+
+**Cost.** None.

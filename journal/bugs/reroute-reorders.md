@@ -1,18 +1,13 @@
-# reroute-reorders: a stall reorders a flow whose two ways differ in delay
+# reroute-reorders: a stall reordered a flow whose two ways differ in delay
 
-**State:** not reached.
-**Known issue:** A router's stall reorders a flow if its backup is over 100 ms slower, or much quicker than a new route, or if the link goes down and the flow later returns from a slower detour.
+**State:** fixed.
 
-**How it showed.** docs/failover.md admitted the first two. In the simulator, at 1,000 packets a second, with none lost:
+**How it showed.** A second reader found it admitted in docs/failover.md. In the simulator 35 to 60 packets were reordered if the backup was 200 ms slower, if it was 150 ms quicker than a new route, or if the flow later returned from a slower detour.
 
-| route, ms | backup, ms | stall, s | packets reordered |
-|---|---|---|---|
-| 3 | 51 | 0.2 | 0 |
-| 3 | 201 | 0.2 | 60 |
-| 152, and 0.3 s old | 2 | 0.12 | 60 |
-| 152, and 1 s old | 2 | 0.12 | 0 |
-| 3 | 51 | 0.6, which is over the dead time | 35 |
+**Cause.** The return from a backup resent a fixed 100 ms. A route with no measured round trip counted as instant. And steering's own changes of route resent nothing.
 
-**Cause.** Packets on the quicker way overtake those still on the slower one. The runs were not traced.
+**Fix.** See [one rule for every change of way](../handover.md).
 
-**Test.** The three cases of `AFlowThroughAStall` are expected to fail. A route that has always been busy, and a full link, were not tried.
+**Test.** The three cases of `AFlowThroughAStall`, `ADrain.ReordersNoFlowAsItBeginsOrEnds` and `RandomWays`.
+
+**Cost.** There, too.

@@ -1,10 +1,13 @@
-# shedding-trap
+# shedding-trap: an ingress with `batch_ms` never stopped shedding
 
-**State:** not reached.
-**Known issue:** With `batch_ms`, mild stalls after some bad ones keep an ingress shedding most of its traffic.
+**State:** fixed.
 
-**How it showed.** A tester showed it on real routers, with a control that passes.
+**How it showed.** A tester kept an ingress with `batch_ms: 5` off its core for 60 ms in every 180. It lost nothing. After 1.5 s of worse stalls, the same mild ones lost 79% for all of 25 s.
 
-**Cause.** The rule that ends shedding was mended only for routers without `batch_ms`: see [starved routers](../starved-routers.md).
+**Cause.** Shedding began when half of the time passed in long waits, and with `batch_ms` ended only under a quarter: see [starved routers](../starved-routers.md). Waits of others' making between those two kept it going.
 
-**Test.** [The tester's script](../../tests/finds/reboots/shedding-trap) is expected to fail. It has the steps.
+**Fix.** Traffic is taken back slowly only while the router lags, or sees a shortage around it. Otherwise shedding ends by the rule by which it began.
+
+**Test.** `AnOverloadState.OnASharedCoreTakesAllBackThoughItsHostStealsAThirdOfItsTime`. The case beside it demanded the trap with no shortage in sight. It now has neighbours that tell of one, and the same waits and limits.
+
+**Cost.** A starved router that sees no shortage takes traffic back sooner, so blame may reach it later. That was not measured at 640 processes.

@@ -1,10 +1,13 @@
-# stall-spoils-the-next-failover
+# stall-spoils-the-next-failover: an egress had no room for resends with holes
 
-**State:** not reached.
-**Known issue:** After a stall on one of several equal routes, packets are reordered, and the next failure within 20 s loses some.
+**State:** fixed.
 
-**How it showed.** A tester showed it on real routers, with a control that passes.
+**How it showed.** A tester stalled one of two equal routes for 150 ms, which reordered over 100 packets. The death of the other route 4 s later lost about 200.
 
-**Cause.** Flows that shared a backup leave holes, which fill the run's 64 ranges in `Repeated::add`.
+**Cause.** The egress kept 64 ranges of resent numbers for each run. Flows that shared a backup with others left a hole at every packet. A full run refused all resends for 20 s, and counted none.
 
-**Test.** [The tester's script](../../tests/finds/packets/stall-spoils-the-next-failover) is expected to fail. It has the steps.
+**Fix.** The egress keeps a bit for each number, with room for a million of each ingress. What finds no room is counted as `maybe_replayed`.
+
+**Test.** `AnEgressThatGetsRepeats`, and `FlowsOnEqualRoutes.SurviveAStallOnOneAndThenTheDeathOfTheOther`.
+
+**Cost.** A faulty ingress can take about a megabyte at an egress, where it could take a quarter.

@@ -25,11 +25,11 @@ TEST_F(TheRecentPackets, ReachBackAQuarterOfASecondAndAreRepeatedOnlyForTheirOwn
   send_for(2s, 1);
   EXPECT_TRUE(recent_.has_all_since(clock_.now() - 250ms));
   EXPECT_FALSE(recent_.has_all_since(clock_.now() - 500ms));
-  const auto any = [](const RecentPackets::Sent&) { return true; };
-  const auto repeats = recent_.repeat(kEgress, clock_.now() - 100ms, 2100, any);
+  const std::vector<RecentPackets::Kept*> kept = recent_.all_for(kEgress);
+  const auto repeats = RecentPackets::pack(std::span(kept).last(100), 2100);
   ASSERT_EQ(repeats.size(), 50);
   EXPECT_EQ(repeats.front().first.sequence, 1900);
-  EXPECT_TRUE(recent_.repeat(RouterId{3}, clock_.now() - 100ms, 2100, any).empty());
+  EXPECT_TRUE(recent_.all_for(RouterId{3}).empty());
 }
 
 TEST_F(TheRecentPackets, AreNotRepeatedAfterALongPause) {
@@ -37,6 +37,7 @@ TEST_F(TheRecentPackets, AreNotRepeatedAfterALongPause) {
   const Instant paused = clock_.now();
   clock_.advance(paused + 45s);
   EXPECT_FALSE(recent_.has_all_since(paused - 20ms));
+  EXPECT_TRUE(recent_.all_for(kEgress).empty());
 }
 
 TEST_F(TheRecentPackets, AreNotCalledWholeWhileTheyComeTooFastForTheMemory) {
@@ -44,6 +45,40 @@ TEST_F(TheRecentPackets, AreNotCalledWholeWhileTheyComeTooFastForTheMemory) {
   EXPECT_FALSE(recent_.has_all_since(clock_.now() - 20ms));
   send_for(2s, 1);
   EXPECT_TRUE(recent_.has_all_since(clock_.now() - 250ms));
+}
+
+class AnEgressThatGetsRepeats : public testing::Test {
+ protected:
+  size_t take(RouterId ingress, uint32_t sequence) {
+    const Buffer packet(40, 0x45);
+    const RecentPackets::Kept kept{.sent = {.sequence = sequence}, .when = {}, .packet = packet};
+    return repeated_.take(ingress, RecentPackets::pack(std::array{&kept}, 1400).at(0).payload).size();
+  }
+
+  Clock clock_{Instant{100s}, MeshTime{}};
+  BootId boot_{};
+  Counters counters_;
+  Repeated repeated_{boot_, clock_, counters_, [](RouterId, wire::RunId) { return 0U; }};
+};
+
+TEST_F(AnEgressThatGetsRepeats, DeliversEachOnceHoweverManyHolesTheyLeave) {
+  for (const size_t delivered : {1, 0}) {
+    for (uint32_t sequence = 0; sequence < 10'000; sequence += 2) ASSERT_EQ(take(RouterId{1}, sequence), delivered);
+  }
+  EXPECT_TRUE(repeated_.has(RouterId{1}, {}, 9998));
+  EXPECT_FALSE(repeated_.has(RouterId{1}, {}, 9997));
+  EXPECT_FALSE(repeated_.has(RouterId{2}, {}, 9998));
+}
+
+TEST_F(AnEgressThatGetsRepeats, CountsThoseForWhichOneIngressHasNoRoomLeftAndTakesTheOthers) {
+  size_t delivered = 0;
+  for (uint32_t at = 0; at < 20'000; ++at) delivered += take(RouterId{1}, 64 * at);
+  EXPECT_LT(delivered, 20'000);
+  EXPECT_EQ(counters_.drops[static_cast<size_t>(Drop::kMaybeReplayed)], 20'000 - delivered);
+  EXPECT_EQ(take(RouterId{2}, 0), 1);
+  clock_.advance(clock_.now() + 10min);
+  repeated_.poll();
+  EXPECT_EQ(take(RouterId{1}, 64 * 20'000), 1);
 }
 
 }  // namespace

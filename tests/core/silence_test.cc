@@ -23,7 +23,7 @@ class ABusyLink : public testing::Test {
 
   Instant now_{1h};
   Instant due_{};
-  Slowness turns_;
+  UsualSlowness turns_;
   Silence silence_;
   int probes_ = 0;
 };
@@ -51,6 +51,20 @@ TEST_F(ABusyLink, ThatWasLateGetsThreeTimesAsLongUntilThatIsForgotten) {
   answer();
   now_ += 5min;
   EXPECT_EQ(leave_unanswered(), 30ms);
+}
+
+TEST_F(ABusyLink, ThatStalledOnceIsSoonJudgedAsBeforeButNotIfItStalledAgain) {
+  const auto stall = [&] {
+    due_ = now_;
+    now_ += 200ms;
+    for (int receipt = 0; receipt < 5; ++receipt, now_ += 1ms) answer();
+    now_ += 3s;
+  };
+  stall();
+  EXPECT_EQ(leave_unanswered(), 30ms);
+  silence_.on_answer(now_, now_);
+  stall();
+  EXPECT_GT(leave_unanswered(), 300ms);
 }
 
 TEST_F(ABusyLink, ThatLosesInBurstsGetsLonger) {

@@ -126,7 +126,11 @@ traffic:
     - {name: there, from: a, to: y, pps: 200, size: 1000}
     - {name: back, from: y, to: a, pps: 200, size: 1000}
 events: [{at_s: 20, cut: [[u, q]], for_s: 5}])");
+  bool went_back = false;
+  for (run.run_until(15s); run.now() < 35s; run.run_until(run.now() + kPollPeriod))
+    went_back |= std::ranges::count(run.route_of_stream("there"), map["q"]) > 0;
   EXPECT_EQ(Outcome(run.finish()).loss_since(15), 0);
+  EXPECT_FALSE(went_back);  // resends would hide the loss
 }
 
 // Each fails once, which gives no verdict: a record would be too large to cross.

@@ -62,20 +62,15 @@ events: [{{at_s: {}, pause: [near], for_s: {}}}])";
   return all.reordered;
 }
 
-TEST(AFlowThroughAStall, StaysInOrderIfItsBackupIsMuchSlower) {
-  const uint64_t reordered = reordered_by_a_stall(1, 200, 6, 0.2);
-  known_bug("reroute-reorders", [&] { EXPECT_EQ(reordered, 0); });
-}
+TEST(AFlowThroughAStall, StaysInOrderIfItsBackupIsMuchSlower) { EXPECT_EQ(reordered_by_a_stall(1, 200, 6, 0.2), 0); }
 
 TEST(AFlowThroughAStall, StaysInOrderIfItsBackupIsMuchQuickerThanItsNewRoute) {
-  const uint64_t reordered = reordered_by_a_stall(150, 1, 0.3, 0.12);
-  known_bug("reroute-reorders", [&] { EXPECT_EQ(reordered, 0); });
+  EXPECT_EQ(reordered_by_a_stall(150, 1, 0.3, 0.12), 0);
 }
 
 TEST(AFlowThroughAStall, StaysInOrderWhenItReturnsFromADetour) {
   EXPECT_EQ(reordered_by_a_stall(1, 50, 6, 0.2), 0);
-  const uint64_t reordered = reordered_by_a_stall(1, 50, 6, 0.6);
-  known_bug("reroute-reorders", [&] { EXPECT_EQ(reordered, 0); });
+  EXPECT_EQ(reordered_by_a_stall(1, 50, 6, 0.6), 0);
 }
 
 TEST(AnEdgeWithAFullDisk, CarriesItsCustomersWhileNoVerdictNeedsRoom) {

@@ -14,10 +14,37 @@ constexpr Duration kBackupCheckPeriod = 100ms;
 constexpr Duration kBackupRetry = 20ms;
 constexpr Duration kThinBackupWait = 250ms;  // most stalls are over by then
 constexpr Duration kReceiptedTail = 20ms;    // a turn: the silent router may not have sent on all that it receipted
-constexpr Duration kBackupTail = 100ms;      // by which a backup may be slower than its route
 constexpr routing::Penalty kSilent = routing::kShared / 16;  // more than any length, and less than any risk
 
 }  // namespace
+
+FastReroute::FastReroute(const tally::Context& context, routing::RouteTable& table, steer::Steering& steering,
+                         const tally::IngressTallies& tallies, const RouteFilter& filter, RecentPackets& recent,
+                         size_t mtu, Handover::Send send)
+    : clock_(context.clock),
+      counters_(context.counters),
+      table_(table),
+      suspects_(steering.suspects()),
+      links_(context.links),
+      tallies_(tallies),
+      recent_(recent),
+      handover_(
+          context.topology, steering, tallies, filter, recent, mtu,
+          [this, &steering](RouterId egress, tally::BucketId bucket) {
+            const Route chosen = steering.route_of(egress, bucket);
+            return chosen.empty() ? chosen : look_up(chosen, bucket);
+          },
+          std::move(send)),
+      hold_(context.links.longest_dead_time()) {
+  steering.set_on_left([this](const Route& route) { on_left(route); });
+}
+
+// A link may take all of the hold to fail, and the notice must then come back. But an overload makes links fail that
+// have lost nothing, and long repeats would feed it.
+void FastReroute::poll() {
+  recent_.set_memory(RecentPackets::kShortMemory + (is_overloaded() ? 0s : hold_));
+  handover_.repeat();
+}
 
 // The first link of a dead router to go down may leave steering with another of its links.
 bool FastReroute::Reroute::covers(const Route& chosen, tally::BucketId bucket) const {
@@ -25,25 +52,29 @@ bool FastReroute::Reroute::covers(const Route& chosen, tally::BucketId bucket) c
          (buckets[bucket] && hop.second != route.back() && std::ranges::count(chosen, hop.second) > 0);
 }
 
-void FastReroute::on_notice(const wire::Notice& notice, Duration round_trip) {
+void FastReroute::on_notice(const wire::Notice& notice) {
   const Instant now = clock_.now();
   if (sweeps_.due(now)) forget_old();
   const Route& route = notice.route;
   const Hop hop{route[notice.position], route[notice.position + 1]};
   std::vector<Reroute>& all = by_egress_[route.back()];
-  auto own = std::ranges::find(all, route, &Reroute::route);
+  Reroute* own = find(route);
   if (!notice.is_silent) {
     silent_until_.erase(hop);
-    if (own != all.end() && own->hop == hop && now < own->until) end(*own);
-    return;
+    if (own && own->hop == hop) end(*own);
+    return handover_.repeat();
   }
-  if (own == all.end()) own = all.insert(own, {route, Budget(kReroutedShare / seconds(hold_), kReroutesInHand)});
-  if (now < own->until || !own->ration.take(now)) return;
-  begin(*own, hop);
-  const Duration waited = wire::between(notice.stranded, wire::stamp_time(clock_.packet_time()));
-  // A quick backup would also overtake those that have passed the silent router, and are still on their way.
-  own->stranded_since = now - std::max<Duration>({waited, round_trip / 2, 0s}) - kReceiptedTail;
-  own->has_stranded = recent_.has_all_since(own->stranded_since);
+  if (!own) own = &all.emplace_back(Reroute{route, Budget(kReroutedShare / seconds(hold_), kReroutesInHand)});
+  if (now < own->until) return;
+  if (now >= own->stranded_until) {
+    const Duration waited = wire::between(notice.stranded, wire::stamp_time(clock_.packet_time()));
+    // A quick backup would also overtake those that have passed the silent router, and are still on their way.
+    own->stranded_since = now - std::max(waited, tallies_.flight_time(route)) - kReceiptedTail;
+  }
+  own->stranded_until = now + hold_;
+  own->hop = hop;
+  if (!own->ration.take(now)) return;
+  begin(*own);
   for (Reroute& other : all) {
     if (other.backup != route) continue;
     other.backup.clear();
@@ -52,18 +83,58 @@ void FastReroute::on_notice(const wire::Notice& notice, Duration round_trip) {
     other.check_at = now;
   }
   // The next packet may never come: TCP waits for those that are stranded.
-  if (recent_.has_any(route.back(), own->stranded_since)) check_backup(*own);
+  leave(route, 0s);
+  handover_.repeat();
+}
+
+void FastReroute::begin(Reroute& reroute) {
+  set_backup(reroute, {});
+  const Instant until = clock_.now() + hold_;
+  reroute = {.route = reroute.route,
+             .ration = reroute.ration,
+             .hop = reroute.hop,
+             .until = until,
+             .stranded_until = until,
+             .stranded_since = reroute.stranded_since,
+             .has_stranded = recent_.has_all_since(reroute.stranded_since)};
+  busy_until_ = until + hold_;  // for the way back
+  if (std::exchange(silent_until_[reroute.hop], until) <= clock_.now()) tree_revision_ = 0;
 }
 
 void FastReroute::end(Reroute& reroute) {
-  reroute.until = clock_.now();
-  if (routing::is_up(table_.topology(), reroute.route)) repeat_on(reroute.route, reroute, clock_.now() - kBackupTail);
+  reroute.until = std::min(reroute.until, clock_.now());
+  reroute.stranded_until = reroute.until;
+  set_backup(reroute, {});
 }
 
-void FastReroute::begin(Reroute& reroute, Hop hop) {
-  busy_until_ = clock_.now() + hold_;
-  reroute = {.route = reroute.route, .ration = reroute.ration, .hop = hop, .until = busy_until_};
-  if (std::exchange(silent_until_[hop], busy_until_) <= clock_.now()) tree_revision_ = 0;
+FastReroute::Reroute* FastReroute::find(const Route& route) {
+  const auto all = by_egress_.find(route.back());
+  if (all == by_egress_.end()) return nullptr;
+  const auto own = std::ranges::find(all->second, route, &Reroute::route);
+  return own == all->second.end() ? nullptr : &*own;
+}
+
+// A backup's own repeats may have filled a queue.
+void FastReroute::set_backup(Reroute& reroute, Route backup) {
+  if (!reroute.backup.empty()) leave(reroute.backup, limits::kQueueTime);
+  reroute.backup = std::move(backup);
+}
+
+void FastReroute::on_left(const Route& route) {
+  if (!recent_.has_any(route.back()) || is_overloaded()) return;
+  leave(route, 0s);
+  if (const Reroute* own = find(route); own && !own->backup.empty()) leave(own->backup, limits::kQueueTime);
+}
+
+// The news of a failure may outrun its notice.
+void FastReroute::leave(const Route& way, Duration queueing) {
+  if (const Reroute* own = find(way); own && clock_.now() < own->stranded_until) {
+    if (own->has_stranded || !is_overloaded()) handover_.leave(way, own->stranded_since);
+    return;
+  }
+  const Duration flight = tallies_.flight_time(way) + queueing + kReceiptedTail;
+  const bool has_failed = !routing::is_up(table_.topology(), way) && !is_overloaded();
+  handover_.leave(way, clock_.now() - (has_failed ? 2 * flight + hold_ / 2 : flight));
 }
 
 void FastReroute::forget_old() {
@@ -73,10 +144,17 @@ void FastReroute::forget_old() {
   std::erase_if(silent_until_, [&](const auto& one) { return one.second <= clock_.now(); });
 }
 
+const Route& FastReroute::hand_over_to(const Route& chosen, tally::BucketId bucket) {
+  if (const Route& way = look_up(chosen, bucket); !handover_.is_due()) return way;
+  handover_.repeat();
+  return look_up(chosen, bucket);
+}
+
 const Route& FastReroute::look_up(const Route& chosen, tally::BucketId bucket) {
   const auto all = by_egress_.find(chosen.back());
   if (all == by_egress_.end()) return chosen;
   for (Reroute& reroute : all->second) {
+    if (clock_.now() >= reroute.until && !reroute.backup.empty()) set_backup(reroute, {});
     if (clock_.now() >= reroute.until || !reroute.covers(chosen, bucket)) continue;
     if (clock_.now() >= reroute.check_at || reroute.revision != table_.revision()) check_backup(reroute);
     if (reroute.backup.empty()) continue;
@@ -92,28 +170,13 @@ void FastReroute::check_backup(Reroute& reroute) {
            !must_wait(backup, reroute);
   };
   if (!is_usable(reroute.backup)) {
-    reroute.backup = reroute.backups_lost < kMostBackups ? find_backup(reroute) : Route();
-    if (!is_usable(reroute.backup)) reroute.backup.clear();
+    const Route found = reroute.backups_lost < kMostBackups ? find_backup(reroute) : Route();
+    set_backup(reroute, is_usable(found) ? found : Route());
     counters_.reroutes += !reroute.backup.empty();
-    if (!reroute.backup.empty()) repeat_on(reroute.backup, reroute, reroute.stranded_since);
+    if (!reroute.backup.empty()) leave(reroute.route, 0s);
   }
   reroute.revision = table_.revision();
   reroute.check_at = clock_.now() + (reroute.backup.empty() ? kBackupRetry : kBackupCheckPeriod);
-}
-
-// All that this reroute's flows have sent by other ways.
-void FastReroute::repeat_on(const Route& way, const Reroute& reroute, Instant since) {
-  if (!recent_.has_all_since(since)) return;
-  const auto own = filter_.hash_of(wire::RouteView(reroute.route));
-  const auto next = filter_.hash_of(wire::RouteView(way));
-  const auto is_wanted = [&](const RecentPackets::Sent& sent) {
-    return sent.route != next && (sent.route == own || reroute.buckets[sent.sender.bucket]);
-  };
-  for (RecentPackets::Repeats& repeats : recent_.repeat(way.back(), since, mtu_, is_wanted)) {
-    repeats.first.sender.ecn_capable = false;
-    repeats.first.sender.holds_repeats = true;
-    send_(way, repeats);
-  }
 }
 
 // Empty if there is no other way, or no search to spare.

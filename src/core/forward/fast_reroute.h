@@ -1,6 +1,7 @@
 // What an ingress does on a notice of silence: for a moment it sends that route's packets on a backup, round the router
 // that does not answer. By then the link is down, and steering has a new route; or it answers again. Steering is not
-// told, so a false notice leaves nothing behind. Each change of way begins with repeats: see repeats.h.
+// told, so a false notice leaves nothing behind. Each change of way begins with repeats, and so does each that steering
+// makes for a change of the map: see handover.h.
 //
 // Any router on a route can make a notice up. So a notice moves only that route's packets, never to a riskier way, and
 // each route has a ration of them. It excuses no loss.
@@ -9,10 +10,9 @@
 #include <bitset>
 
 #include "base/pacing.h"
-#include "forward/repeats.h"
-#include "forward/route_filter.h"
+#include "forward/handover.h"
 #include "routing/route_table.h"
-#include "steer/suspects.h"
+#include "steer/steering.h"
 #include "tally/observer.h"
 #include "wire/notice.h"
 
@@ -20,26 +20,17 @@ namespace tallymesh::forward {
 
 class FastReroute {
  public:
-  using Send = std::function<void(const Route& route, const RecentPackets::Repeats& repeats)>;
+  FastReroute(const tally::Context& context, routing::RouteTable& table, steer::Steering& steering,
+              const tally::IngressTallies& tallies, const RouteFilter& filter, RecentPackets& recent, size_t mtu,
+              Handover::Send send);
 
-  FastReroute(const tally::Context& context, routing::RouteTable& table, const steer::Suspects& suspects,
-              const RouteFilter& filter, const RecentPackets& recent, size_t mtu, Send send)
-      : clock_(context.clock),
-        counters_(context.counters),
-        table_(table),
-        suspects_(suspects),
-        filter_(filter),
-        recent_(recent),
-        mtu_(mtu),
-        send_(std::move(send)),
-        hold_(context.links.longest_dead_time()) {}
-
-  // Its route is one that this ingress uses, and has that round trip, or an unknown one if 0.
-  void on_notice(const wire::Notice& notice, Duration round_trip);
+  // Its route is one that this ingress uses.
+  void on_notice(const wire::Notice& notice);
   // For each customer's packet: the route that steering chose, or its backup. Valid until the next call of anything.
   const Route& route_for(const Route& chosen, tally::BucketId bucket) {
-    return clock_.now() < busy_until_ ? look_up(chosen, bucket) : chosen;
+    return clock_.now() < busy_until_ || handover_.is_due() ? hand_over_to(chosen, bucket) : chosen;
   }
+  void poll();
 
  private:
   using Hop = std::pair<RouterId, RouterId>;  // the router that tells, and the one that is silent
@@ -49,6 +40,7 @@ class FastReroute {
     Budget ration;
     Hop hop{};
     Instant until{};
+    Instant stranded_until{};              // as `until`, but also if the notice was beyond the ration
     Instant stranded_since{};              // what was sent from then on may not have reached the egress
     bool has_stranded = false;             // all those were still kept when the notice came
     std::bitset<UINT8_MAX + 1> buckets{};  // that have taken the backup
@@ -60,12 +52,17 @@ class FastReroute {
     bool covers(const Route& chosen, tally::BucketId bucket) const;
   };
 
-  void begin(Reroute& reroute, Hop hop);
+  void begin(Reroute& reroute);
   void end(Reroute& reroute);
   void forget_old();
+  const Route& hand_over_to(const Route& chosen, tally::BucketId bucket);
   const Route& look_up(const Route& chosen, tally::BucketId bucket);
   void check_backup(Reroute& reroute);
-  void repeat_on(const Route& way, const Reroute& reroute, Instant since);
+  void set_backup(Reroute& reroute, Route backup);
+  void on_left(const Route& route);
+  void leave(const Route& way, Duration queueing);
+  Reroute* find(const Route& route);
+  bool is_overloaded() const { return links_.overload().has(link::kLagging | link::kShared); }
   Route find_backup(const Reroute& reroute);
   bool must_wait(const Route& backup, const Reroute& reroute) const;
   bool is_as_safe(const Route& backup, const Route& route);
@@ -76,10 +73,10 @@ class FastReroute {
   Counters& counters_;
   routing::RouteTable& table_;
   const steer::Suspects& suspects_;
-  const RouteFilter& filter_;
-  const RecentPackets& recent_;
-  size_t mtu_;
-  Send send_;
+  const link::Links& links_;
+  const tally::IngressTallies& tallies_;
+  RecentPackets& recent_;
+  Handover handover_;
   Duration hold_;  // for which a notice is heeded at most
 
   std::map<RouterId, std::vector<Reroute>> by_egress_;  // until their rations are whole again

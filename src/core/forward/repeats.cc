@@ -9,11 +9,10 @@ static_assert(wire::kFrameExcess == wire::packet_overhead(wire::kMaxRoute) -
                                         wire::packet_overhead(limits::kOrdinaryRoute) + 1 + sizeof(BootId) +
                                         sizeof(wire::RunId) + kRepeatHeader);
 constexpr size_t kRecentBlockBytes = 64 << 10;  // any IP packet fits
-constexpr Duration kRecentTime = 250ms;         // a notice that takes longer gains nothing on the link's failure
 // If the memory holds less than this, no notice would come in time, and to copy packets is a waste for a while.
 constexpr Duration kLeastRecentTime = 80ms;
 constexpr Duration kRestTime = 1s;
-constexpr size_t kMostRepeatedRanges = 64;  // of one run
+constexpr size_t kMostWords = 1 << 14;  // of one ingress: a million packets, and under a megabyte
 
 }  // namespace
 
@@ -36,7 +35,7 @@ void RecentPackets::add_block() {
   const Instant now = clock_.now();
   const auto is_full = [&] { return blocks_.size() * kRecentBlockBytes + kept_.size() * sizeof(Kept) > most_bytes_; };
   Buffer memory;
-  while (!blocks_.empty() && (is_full() || blocks_.front().latest < now - kRecentTime)) {
+  while (!blocks_.empty() && (is_full() || blocks_.front().latest < now - memory_)) {
     if (blocks_.front().latest > now - kLeastRecentTime) resting_until_ = now + kRestTime;
     memory = forget_block();
   }
@@ -54,21 +53,26 @@ Buffer RecentPackets::forget_block() {
   return std::move(oldest.bytes);
 }
 
-std::vector<RecentPackets::Repeats> RecentPackets::repeat(RouterId egress, Instant since, size_t mtu,
-                                                          const std::function<bool(const Sent&)>& is_wanted) const {
-  std::vector<const Kept*> wanted;
-  for (uint64_t at = latest_for(egress); is_kept(at, since); at = kept_[at - first_].previous) {
-    if (is_wanted(kept_[at - first_].sent)) wanted.push_back(&kept_[at - first_]);
-  }
-  std::ranges::reverse(wanted);
+std::vector<RecentPackets::Kept*> RecentPackets::all_for(RouterId egress) {
+  std::vector<Kept*> all;
+  const Instant oldest = clock_.now() - limits::kLongestLifetime;
+  for (uint64_t at = latest_for(egress); at >= first_ && kept_[at - first_].when > oldest; at = all.back()->previous)
+    all.push_back(&kept_[at - first_]);
+  std::ranges::reverse(all);
+  return all;
+}
+
+std::vector<RecentPackets::Repeats> RecentPackets::pack(std::span<const Kept* const> packets, size_t mtu) {
   std::vector<Repeats> all;
-  for (const Kept* one : wanted) {
+  for (const Kept* one : packets) {
     const auto has_room = [&](const Repeats& last) {
       return last.first.run == one->sent.run && last.first.sender.customer == one->sent.sender.customer &&
              last.payload.size() + kRepeatHeader + one->packet.size() <= mtu;
     };
     if (all.empty() || !has_room(all.back())) {
       all.push_back({{kRepeatsByte}, one->sent});
+      all.back().first.sender.ecn_capable = false;
+      all.back().first.sender.holds_repeats = true;
       put(all.back().payload, one->sent.egress_boot);
       put(all.back().payload, one->sent.run);
     }
@@ -98,29 +102,35 @@ std::vector<Bytes> Repeated::take(RouterId ingress, Bytes payload) {
 
 // False if it is there already, or finds no room.
 bool Repeated::add(RouterId ingress, wire::RunId run, uint32_t sequence) {
-  auto& runs = by_ingress_[ingress];
-  if (runs.size() >= limits::kRunsPerIngress && !runs.contains(run)) return false;
-  Run& own = runs[run];
-  if (own.delivered.size() >= kMostRepeatedRanges || own.delivered.contains(sequence)) return false;
-  own.delivered.add(sequence);
-  own.latest = clock_.now();
-  return true;
+  const Key key{ingress, run, sequence / 64};
+  if (!words_.contains(key)) {
+    if (words_of_[ingress] == kMostWords) {
+      ++counters_.repeats_made;
+      return counters_.count(Drop::kMaybeReplayed), false;
+    }
+    ++words_of_[ingress];
+  }
+  Word& word = words_[key];
+  const uint64_t bit = uint64_t{1} << sequence % 64;
+  word.latest = clock_.now();
+  return (std::exchange(word.delivered, word.delivered | bit) & bit) == 0;
 }
 
 bool Repeated::look_up(RouterId ingress, wire::RunId run, uint32_t sequence) const {
-  const auto runs = by_ingress_.find(ingress);
-  if (runs == by_ingress_.end()) return false;
-  const auto own = runs->second.find(run);
-  return own != runs->second.end() && own->second.delivered.contains(sequence);
+  const auto word = words_.find(Key{ingress, run, sequence / 64});
+  return word != words_.end() && (word->second.delivered >> sequence % 64 & 1) != 0;
 }
 
 // By then the packet and all its repeats have long expired.
 void Repeated::poll() {
-  if (by_ingress_.empty() || !sweeps_.due(clock_.now())) return;
+  if (words_.empty() || !sweeps_.due(clock_.now())) return;
   const Instant long_ago = clock_.now() - limits::kRunMemory;
-  for (const auto& [ingress, runs] : by_ingress_.in_order())
-    std::erase_if(runs, [&](const auto& one) { return one.second.latest < long_ago; });
-  by_ingress_.erase_if([](const auto& one) { return one.second.empty(); });
+  words_.erase_if([&](const auto& one) {
+    const bool is_old = one.second.latest < long_ago;
+    words_of_[std::get<RouterId>(one.first)] -= is_old;  // in any order to the same end
+    return is_old;
+  });
+  if (words_.empty()) words_ = {}, words_of_ = {};
 }
 
 }  // namespace tallymesh::forward

@@ -34,9 +34,22 @@ class RecentPackets {
     Sent first;
     uint32_t last_sequence = 0;
   };
+  struct Kept {
+    Sent sent;
+    Instant when;
+    Bytes packet;
+    uint64_t previous = 0;  // the number of the one before it for the same egress
+    // Of its latest repeat, if it has had one.
+    ClearedRoutes::Hash way = sent.route;
+    Instant last_sent = when;
+  };
+
+  static constexpr Duration kShortMemory = 250ms;
 
   RecentPackets(const Clock& clock, size_t most_bytes) : clock_(clock), most_bytes_(most_bytes) {}
 
+  // For how long packets are kept, as far as there is room.
+  void set_memory(Duration memory) { memory_ = memory; }
   void keep(RouterId egress, const Sent& sent, Bytes packet);
   // See base/prefetch.h.
   void expect(RouterId egress) const {
@@ -46,18 +59,16 @@ class RecentPackets {
   bool has_all_since(Instant since) const {
     return since > std::max(forgotten_, clock_.now() - limits::kLongestLifetime);
   }
-  bool has_any(RouterId egress, Instant since) const { return is_kept(latest_for(egress), since); }
+  // Oldest first. They last until the next is kept.
+  std::vector<Kept*> all_for(RouterId egress);
+  bool has_any(RouterId egress) const { return latest_for(egress) >= first_; }
+  void on_handed_over(Kept& packet, ClearedRoutes::Hash way) const {
+    packet.way = way, packet.last_sent = clock_.now();
+  }
   // In their order. A payload exceeds `mtu` only if it holds a single packet.
-  std::vector<Repeats> repeat(RouterId egress, Instant since, size_t mtu,
-                              const std::function<bool(const Sent&)>& is_wanted) const;
+  static std::vector<Repeats> pack(std::span<const Kept* const> packets, size_t mtu);
 
  private:
-  struct Kept {
-    Sent sent;
-    Instant when;
-    Bytes packet;
-    uint64_t previous = 0;  // the number of the one before it for the same egress
-  };
   struct Block {
     Buffer bytes;
     size_t packets = 0;
@@ -65,12 +76,12 @@ class RecentPackets {
   };
 
   uint64_t latest_for(RouterId egress) const { return number(egress) < latest_.size() ? latest_[number(egress)] : 0; }
-  bool is_kept(uint64_t at, Instant since) const { return at >= first_ && kept_[at - first_].when >= since; }
   void add_block();
   Buffer forget_block();
 
   const Clock& clock_;
   size_t most_bytes_;
+  Duration memory_ = kShortMemory;
   std::deque<Block> blocks_;
   Ring<Kept> kept_;
   uint64_t first_ = 1;            // the number of kept_[0]
@@ -95,13 +106,15 @@ class Repeated {
   std::vector<Bytes> take(RouterId ingress, Bytes payload);
   // Whether this packet's repeat has been delivered.
   bool has(RouterId ingress, wire::RunId run, uint32_t sequence) const {
-    return !by_ingress_.empty() && look_up(ingress, run, sequence);
+    return !words_.empty() && look_up(ingress, run, sequence);
   }
   void poll();
 
  private:
-  struct Run {
-    Ranges delivered;
+  // A bit for each of 64 numbers of a run. Other flows and test copies leave any number of holes between them.
+  using Key = std::tuple<RouterId, wire::RunId, uint32_t>;
+  struct Word {
+    uint64_t delivered = 0;
     Instant latest{};
   };
 
@@ -112,7 +125,8 @@ class Repeated {
   const Clock& clock_;
   Counters& counters_;
   NextOf next_of_;
-  HashMap<RouterId, std::map<wire::RunId, Run>> by_ingress_;
+  HashMap<Key, Word> words_;
+  HashMap<RouterId, size_t> words_of_;  // each ingress
   Ticker sweeps_{limits::kLifetime};
 };
 

@@ -20,6 +20,20 @@ class Slowness {
   Instant peaked_{};
 };
 
+// The same for waits that recur. A single long one counts only for a moment.
+class UsualSlowness {
+ public:
+  Duration at(Instant now) const { return std::max(recurring_.at(now), now < fresh_until_ ? all_.at(now) : 0s); }
+  void add(Instant now, Duration wait);
+
+ private:
+  Slowness all_;
+  Slowness earlier_;  // as that was before the present occasion: one stall makes many answers late
+  Slowness recurring_;
+  Instant occasion_until_{};
+  Instant fresh_until_{};
+};
+
 class Liveness {
  public:
   Liveness(Instant now, Duration dead_time, Slowness& slowness)

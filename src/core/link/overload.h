@@ -40,8 +40,7 @@ class Overload {
  public:
   explicit Overload(const Clock& clock) : clock_(clock), polled_(clock.now()) {}
 
-  // Once for each poll, when all input has been read. Only where routers share cores does it pay to shed for longer:
-  // elsewhere long waits may be of others' making, and never end.
+  // Once for each poll, when all input has been read. Only where routers share cores does it pay to shed for longer.
   void on_poll(uint64_t packets_offered, bool shares_core = false);
   // A new record or advertisement, which all those routers must check.
   void on_news(size_t routers);
@@ -74,7 +73,7 @@ class Overload {
   // leaps.
   Duration patience() const { return has(kLagging | kShortage) ? kEndless : patience_; }
   // From one poll to the next.
-  const Slowness& turns() const { return turns_; }
+  const UsualSlowness& turns() const { return usual_turns_; }
   // What is read now may have waited in the socket.
   Duration input_wait() const { return clock_.now() - polled_; }
   bool is_input_stale() const { return input_wait() > limits::kNoticeablePause; }
@@ -105,6 +104,7 @@ class Overload {
 
   std::map<Instant, Instant> standstills_;  // when each began, by its end
   Slowness turns_;
+  UsualSlowness usual_turns_;
   Slowness answers_;
   Duration patience_{};
   double ease_ = limits::kLagInHand;      // it lags while this is under 1,

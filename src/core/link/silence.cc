@@ -3,8 +3,7 @@
 namespace tallymesh::link {
 namespace {
 
-constexpr Duration kLeastJitter = 10ms;  // an idle daemon's turn
-constexpr int kSilenceProbes = 3;        // so that one lost datagram, or two, are no silence
+constexpr int kSilenceProbes = 3;  // so that one lost datagram, or two, are no silence
 
 }  // namespace
 
@@ -24,15 +23,15 @@ void Silence::on_hello(Instant now, Instant due) {
 }
 
 void Silence::on_loss(Instant now, int64_t datagrams) {
-  lateness_.add(now, kLeastJitter * (1 + std::min(datagrams, limits::kLongestLag / kLeastJitter)));
+  bursts_.add(now, kLeastJitter * (1 + std::min(datagrams, limits::kLongestLag / kLeastJitter)));
 }
 
 // One jitter after the receipt was due, the probes begin. Their answer may be as late again, and all takes three at
 // least.
-bool Silence::poll(Instant now, Instant due, Duration round_trip, const Slowness& own_turns) {
+bool Silence::poll(Instant now, Instant due, Duration round_trip, const UsualSlowness& own_turns) {
   due = std::max(due, grace_until_);
   if (is_silent_ || due > now - kLeastJitter) return false;
-  const Duration jitter = std::max({kLeastJitter, lateness_.at(now), own_turns.at(now)});
+  const Duration jitter = std::max({kLeastJitter, lateness_.at(now), bursts_.at(now), own_turns.at(now)});
   if (probes_ == 0) {
     if (now < due + jitter) return false;
     first_probe_ = now;

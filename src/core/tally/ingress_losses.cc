@@ -1,7 +1,23 @@
-// The part of IngressTallies that counts each customer's losses for the operator.
+// The part of IngressTallies that counts each customer's losses for the operator, and that tells what to repeat.
+#include "routing/long_routes.h"
 #include "tally/ingress_tallies.h"
 
 namespace tallymesh::tally {
+
+Duration IngressTallies::flight_time(const Route& route) const {
+  const auto found = index_.find(key_of(route, wire::Class::kOrdinary, /*is_rescued=*/false));
+  const Run* run = found == index_.end() ? nullptr : &runs_[found->second];
+  Duration flight = run ? run->queueing / 2 : 0s;
+  if (run && run->round_trip) return flight + *run->round_trip / 2;
+  for (size_t at = 1; at < route.size(); ++at)
+    flight += routing::wire_time(context_.topology, route[at - 1], route[at]) + limits::kQueueTarget;
+  return flight;
+}
+
+bool IngressTallies::is_settled(const Route& route, wire::RunId id, uint32_t sequence) const {
+  const auto found = index_.find(key_of(route, id));
+  return found != index_.end() && runs_[found->second].id == id && sequence < runs_[found->second].first;
+}
 
 void IngressTallies::on_repeated(wire::RunId run, uint32_t first, uint32_t last) {
   constexpr size_t kMostRanges = 16;
