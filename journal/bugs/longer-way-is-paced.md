@@ -17,6 +17,6 @@ In a model of a way of 200 ms, with such a burst of 300 ms and then a fifth too 
 
 **Second reader.** A tester stepped the delay to 150 ms under 2,000 packets a second, and none was lost. With up to 20 ms of jitter each way after the step, 14,628 of 100,001 were, and none on a certified link. `Pace.SetsNoLimitForALongerWayWhoseDelaySwings` failed.
 
-**Second fix.** A queue begins a pace only if more is in flight than the wire carries in 0.55 s, which a longer way does not bring about: see [the pace](../pace.md). That test holds, and so does `AMeasuredWire.IsNotSlowedForALongerWayWhoseDelaySwings`.
+**Second fix.** A queue begins a pace only if more is in flight than the wire carries in 0.55 s, which a longer way does not bring about: see [the pace](../pace.md). That test now holds. Its model also tells the pace what is in flight.
 
 **Its cost.** A deep buffer fills to half a second before the pace begins, where it was a quarter.

@@ -1,7 +1,7 @@
 # pace-yields: a link was throttled for a queue that was not its own
 
 **State:** partly fixed; the rest was tried and failed.
-**Known issue:** A link with no certified capacity can be slowed though it has room, if other traffic overflows its wire so hard that a third of its datagrams are lost: certify such links.
+**Known issue:** A link with no certified capacity can be slowed though it has room, if other traffic overflows its wire so hard that a third of its datagrams or trains are lost: certify such links.
 
 **How it showed.** A tester ran one TCP flow between two hosts, outside the mesh, over a wire of 10 Mbit/s with a buffer of 100 ms. A customer's 3 Mbit/s on that link lost three quarters. Before [wires were measured](uncertified-link.md) it lost nothing.
 And beside a full direction of 10 Mbit/s, the other one, which had no limit, lost a quarter of 20. That link used to fail outright.
@@ -25,4 +25,5 @@ So a queue of under 250 ms still slows a link if the other traffic also causes l
 **Second fix.** No queue begins a pace, and no loss, until the wire [falls behind](../pace.md). And a link that is not using its pace yields only to loss, or to a queue of 45 ms. The check at 400 ms holds, and so does `AMeasuredWire.IsNotSlowedForAQueueThatOtherTrafficOverflows`. Both fail without it.
 
 **What is left.** A wire counts as full, whoever filled it, if it has a queue and loses a third of everything, or if that queue grows beyond half a second. The pace then yields to the queue, twice for each. On real routers a BBR flow through the same buffer of 100 ms still began a pace in one run of two, which cost the customer 2.5%. `AMeasuredWire.IsNotSlowedWhileOtherTrafficCrowdsItOut` is expected to fail.
+A train is lost with any of its datagrams, so under `batch_ms` less loss will do: in the simulator a fifth cost a stream of 2,000 packets a second 37%, against 31% before.
 Where that buffer is on the router's own host, the ingress also [drops early](../../src/daemon/early_drop.h) for it, whoever fills it. That cost 4.5% in both runs, as before.

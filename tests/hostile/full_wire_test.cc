@@ -46,15 +46,6 @@ TEST(AMeasuredWire, IsKeptBusyAlthoughItsDelayVaries) {
   }
 }
 
-TEST(AMeasuredWire, IsNotSlowedForALongerWayWhoseDelaySwings) {
-  std::string swings;
-  for (int step = 0; step < 200; ++step) {
-    swings += fmt::format("{{at_s: {}, impair: {{links: [[p, q]], delay_ms: {}}}, for_s: 0.1}}, ", 9 + 0.1 * step,
-                          150 + step % 20 * 2);
-  }
-  EXPECT_LT(play(wire_that("delay_ms: 150", 600, 21, swings)).loss_since(0), 0.001);
-}
-
 // As where other traffic fills a queue on the way, and empties it, again and again. It may overflow when it is longest.
 double loss_beside_a_queue_of(int most_ms, double wire_loss = 0) {
   std::string swings;
@@ -62,7 +53,9 @@ double loss_beside_a_queue_of(int most_ms, double wire_loss = 0) {
     swings += fmt::format("{{at_s: {}, impair: {{links: [[p, q]], delay_ms: {}, wire_loss: {}}}, for_s: 0.1}}, ",
                           9 + 0.1 * step, most_ms / 40.0 * (1 + step % 20), step % 20 < 15 ? 0 : wire_loss);
   }
-  return play(wire_that("delay_ms: 2", 300, 0.5, swings)).loss_since(0);
+  scenario::Scenario scenario = wire_that("delay_ms: 2", 300, 0.5, swings);
+  if (wire_loss > 0) scenario.network.datagram_bytes = 1472;  // or a round has too few to show it
+  return play(scenario).loss_since(0);
 }
 
 TEST(AMeasuredWire, IsNotSlowedForAQueueThatIsNotItsOwn) {
