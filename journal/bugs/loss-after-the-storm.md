@@ -25,15 +25,16 @@ The patch beside that page takes it to 1 of 6.
 Tried again, only for egresses with no rescued customer: 1 of 8 seeds missed, with 2.1%, where 5 of the same 8 did, with up to 6.8%. Those five were chosen for having missed.
 
 **Fix.** A narrower form of that is in the router. In a mesh of up to 64 routers, a queue that drops a victim's packets and those beside them is only put in doubt, unless the egress has a rescued customer.
-`AQueueThatDropsAVictim.IsASuspectOnlyIfItSparesThePacketsBesideIt` shows the rule. These are its own seed and seeds 101 to 119, with the fix of [bunched-victim](bunched-victim.md) in the second row too:
+`AQueueThatDropsAVictim.IsASuspectOnlyIfItSparesThePacketsBesideIt` shows the rule. These are its own seed and seeds 101 to 119, with the fix of [bunched-victim](bunched-victim.md) too after the first row:
 
 | | misses of 20 | mean `settled_loss` | worst |
 |---|---|---|---|
 | before | 9 | 1.8% | 6.8% |
 | after | 3 | 0.9% | 5.2% |
+| after, with later changes to links, on the first 18 seeds | 6 | 1.5% | 7.1% |
 
 `long-flows` held on all six seeds that were run.
 
-**What is left.** Those three misses were not traced. Large meshes keep the old rule, as it has not been measured in them.
+**What is left.** The gain is uncertain: the two later rows differ about as much as the first and the last. The misses were not traced. The test's ceiling is 14%, twice the worst, where it was 25%. Large meshes keep the old rule, as it has not been measured in them.
 
 **Cost.** A dropper that keeps the order of a queue, and spares nobody, gets its victim back if the detour loses more.

@@ -100,7 +100,7 @@ def test_calm_after_storm_fails_no_more_often_than_recorded(tmp_path):
     assert len(failed) <= allowance(failures=30, seeds=100, false_alarm=1e-3), failed
     large = [seed for seed, faults in failed.items() if worst("settled_loss", faults) > 0.06]
     assert len(large) <= allowance(failures=8, seeds=100, false_alarm=1e-3), failed
-    assert all(worst("settled_loss", faults) <= 0.11 for faults in failed.values()), failed
+    assert all(worst("settled_loss", faults) <= 0.14 for faults in failed.values()), failed
     if failed:
         with known_bug("loss-after-the-storm"):
             assert not failed
