@@ -9,6 +9,7 @@ namespace {
 // So many streams from a to z, each one flow of 200 packets a second.
 std::string streams(int count, const std::string& events, int duration_s = 14) {
   std::vector<std::string> all;
+  all.reserve(count);
   for (int at = 0; at < count; ++at)
     all.push_back(fmt::format("{{name: s{}, from: a, to: z, pps: 200, size: {}, stop_s: {}}}", at, at % 2 ? 1400 : 100,
                               duration_s - 1));
@@ -48,8 +49,8 @@ Sketch equal_ways(const std::vector<int>& delays_ms) {
 // The stalled route's flows share their backup with others, so their repeats leave holes among its numbers.
 TEST(FlowsOnEqualRoutes, SurviveAStallOnOneAndThenTheDeathOfTheOther) {
   scenario::Scenario run =
-      equal_ways({1, 40}).scenario(1, streams(16, "{at_s: 2, pause: [w0], for_s: 0.15}, {at_s: 5, crash: [w1]}", 7));
-  for (auto& stream : run.traffic.streams) stream.pps = 750, stream.size = 100;
+      equal_ways({1, 40}).scenario(1, streams(64, "{at_s: 2, pause: [w0], for_s: 0.15}, {at_s: 5, crash: [w1]}", 7));
+  for (auto& stream : run.traffic.streams) stream.pps = 190, stream.size = 100;
   EXPECT_TRUE(is_unharmed(Outcome(sim::Simulation(run).finish())));
 }
 
@@ -57,8 +58,8 @@ TEST(FlowsOnEqualRoutes, StayOnThoseThatAreSound) {
   for (const std::string dead : {"w0", "w1", "w2"}) {
     sim::Simulation run(equal_ways({1, 20, 1}).scenario(1, streams(24, "{at_s: 3, crash: [" + dead + "], for_s: 4}")));
     run.run_until(2s);
-    std::vector<Route> before;
-    for (int at = 0; at < 24; ++at) before.push_back(run.route_of_stream(nth("s", at)));
+    std::vector<Route> before(24);
+    for (int at = 0; at < 24; ++at) before[at] = run.route_of_stream(nth("s", at));
     run.run_until(6s);
     for (int at = 0; at < 24; ++at) {
       const bool was_hit = before[at][1] == run.plan().topology().find(dead);
@@ -103,7 +104,7 @@ void reload(sim::Simulation& run, const std::string& name, int serials, const st
   pb::Certificate says = wire::peek<pb::Certificate>(config.certificate).value();
   says.set_serial(says.serial() + serials);
   auto& links = *says.mutable_links();
-  links.erase(std::ranges::remove(links, without, &pb::Certificate::Link::name).begin(), links.end());
+  if (!without.empty()) links.erase(std::ranges::find(links, without, &pb::Certificate::Link::name));
   for (int at = 0; at < prefixes; ++at)
     says.add_prefixes(fmt::format("{}.{}.{}.0/24", int{name[0]}, at / 256, at % 256));
   config.certificate = wire::certify(says, run.plan().operator_key());

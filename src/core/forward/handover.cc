@@ -34,9 +34,10 @@ void Handover::repeat_to(RouterId egress) {
 }
 
 std::vector<Handover::Left> Handover::take_left(RouterId egress) {
-  const auto own = std::ranges::stable_partition(left_, [&](const Left& one) { return one.way.back() != egress; });
-  std::vector<Left> taken(own.begin(), own.end());
-  left_.erase(own.begin(), own.end());
+  const auto is_for_it = [&](const Left& one) { return one.way.back() == egress; };
+  std::vector<Left> taken;
+  std::ranges::copy_if(left_, std::back_inserter(taken), is_for_it);
+  std::erase_if(left_, is_for_it);
   for (Left& one : taken) one.hash = filter_.hash_of(wire::RouteView(one.way));
   return taken;
 }
