@@ -154,5 +154,63 @@ TEST_F(ASession, HoldsBackNoAccusationThatAFindingHasReplaced) {
   EXPECT_GE(std::ranges::count_if(keeper.sealed, [](const auto& one) { return one.first > kNow + 12; }), 10);
 }
 
+// b has used all its slots in each of four starts, and then changes each once more.
+class AnAuthorWithALongPast : public ASession {
+ protected:
+  using Fault = LedgerSync::Fault;
+
+  Fault hand_in(RouterId from, uint32_t slot, uint32_t branch, uint32_t version, Epoch epoch) {
+    pb::Control message;
+    *message.mutable_record() = declaration({1});
+    pb::Signed& envelope = *message.mutable_record()->mutable_declared()->mutable_declaration();
+    pb::Declaration says = wire::peek<pb::Declaration>(envelope).value();
+    says.set_slot(slot);
+    says.set_branch(branch);
+    says.set_version(version);
+    says.set_epoch(epoch);
+    envelope = wire::sign(says, key_of(1));
+    const Record record = Record::read(message.record()).value();
+    sync.on_record(from, message);
+    keeper.flush();
+    sync.announce(record, from);
+    return sync.fault_shown_by(record);
+  }
+  void hand_in_the_past(RouterId from) {
+    for (uint32_t branch = 1; branch <= limits::kBranches; ++branch) {
+      for (uint32_t slot = 0; slot < limits::kSlots; ++slot) hand_in(from, slot, branch, 1, kNow - 1000 + 100 * branch);
+    }
+  }
+  std::set<Fault> faults_of_its_news() {
+    sync.on_ledger_sent(kNeighbor, pb::Control::VOUCHES);
+    chain.wait(5s);
+    std::set<Fault> faults;
+    for (uint32_t slot = 0; slot < limits::kSlots; ++slot) {
+      if (slot % 4 == 0) chain.wait(1s);
+      faults.insert(hand_in(kNeighbor, slot, limits::kBranches, 2, chain.clock.epoch() + 4));
+    }
+    return faults;
+  }
+};
+
+TEST_F(AnAuthorWithALongPast, IsNeitherAtFaultNorComplainedOfWhenThatIsFetched) {
+  hand_in_the_past(kNeighbor);
+  sync.poll();
+  keeper.flush();
+  EXPECT_EQ(keeper.ledger.records().size(), limits::kBranches * limits::kSlots);
+  EXPECT_THAT(faults_of_its_news(), ElementsAre(Fault::kNone));
+}
+
+TEST_F(AnAuthorWithALongPast, IsNotAtFaultWhenAnotherRouterPassesThatOnAsNews) {
+  sync.on_ledger_sent(RouterId{2}, pb::Control::VOUCHES);
+  hand_in_the_past(RouterId{2});
+  EXPECT_THAT(faults_of_its_news(), ElementsAre(Fault::kNone));
+}
+
+TEST_F(AnAuthorWithALongPast, IsAtFaultWhenItHandsThatInAsNewsItself) {
+  sync.on_ledger_sent(kNeighbor, pb::Control::VOUCHES);
+  hand_in_the_past(kNeighbor);
+  EXPECT_THAT(faults_of_its_news(), testing::Contains(Fault::kTooOften));
+}
+
 }  // namespace
 }  // namespace tallymesh::verdict
