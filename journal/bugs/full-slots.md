@@ -1,7 +1,7 @@
 # full-slots: a verdict that found no free slot was forgotten
 
 **State:** partly fixed; the rest was tried and failed.
-**Known issue:** Faulty routers can put off a verdict by 30 s, by making the judge fill its slots with verdicts on decoys.
+**Known issue:** Faulty routers can put off a verdict by 30 s, by making the judge fill its slots with verdicts on decoys, of which one begins with the same link.
 
 **How it showed.** A router dropped everything for 30 s, and was never excluded. Just before the first debit it made its judge declare 32 decoys.
 
@@ -30,3 +30,6 @@ But 40 decoys through two faulty neighbours, with ways on that share little, sti
 Decoys that share a faulty router cannot be told from those that share a correct one until many are there. It is not kept.
 
 A tester read the second fix, and found no merger that a full set of slots could not make before. It was not run on real processes.
+
+**Third fix.** Each link has [a slot of its own](flapping-links-shield-a-dropper.md), so decoys behind other links delay nothing: `AHoldoff.WaitsForNoDecoysBehindOtherLinks`. The tests of the queue now fill that slot first.
+To end the rest, that slot would have to hold a verdict on the link itself, which covers every segment behind it. A liar three hops away could then have each of a judge's sound links excluded, so that was not built.

@@ -1,10 +1,13 @@
-# link-verdict-finds-no-slot
+# link-verdict-finds-no-slot: a verdict on a link that found no slot was forgotten
 
-**State:** not reached.
-**Known issue:** A verdict on a link that finds its author's slots full or resting is forgotten, until the link offends again.
+**State:** fixed.
 
-**How it showed.** A tester showed it on real routers, with a control that passes.
+**How it showed.** A tester filled a hub's slots with 32 `unstable` links. A transit neighbour then crashed three times, and its link got no verdict, not even when the slots were free again.
 
-**Cause.** `Holdoff::declare` and `FloodWatch::declare` ignore whether the ledger took it. Only segments queue.
+**Cause.** Only verdicts on segments queued. Those on links, and those for flooding, were offered to the ledger once.
 
-**Test.** [The tester's script](../../tests/finds/reboots/link-verdict-finds-no-slot) is expected to fail. It has the steps.
+**Fix.** Every verdict goes through the penalty and the hold-off's queue. And each link has [a slot of its own](flapping-links-shield-a-dropper.md).
+
+**Test.** `AHoldoff.KeepsAVerdictOnALinkUntilItHasASlot`.
+
+**Cost.** A neighbour that floods again now begins its probation again, as for any other offence.

@@ -43,6 +43,9 @@ class AHoldoff : public testing::Test {
       condemn(route({0, static_cast<uint8_t>(3 + decoy / 6), static_cast<uint8_t>(10 + decoy % 6), faulty}));
     }
   }
+  void fill_the_slot_of_link(uint8_t neighbor, uint8_t faulty = 20) {
+    ASSERT_TRUE(keeper_.ledger.declare(route({0, neighbor, 16, faulty}), Verdict::kLossy, ""));
+  }
   Duration wait_until_declared(const Route& subject) {
     Duration waited = 0s;
     for (; waited < 5min && std::ranges::count(declared(), subject, &verdict::Declaration::segment) == 0;
@@ -114,6 +117,7 @@ TEST_F(AHoldoff, IsNotBegunAgainByALiarThatKeepsSpeakingAndTakingItBack) {
 
 TEST_F(AHoldoff, GivesAFreeSlotToTheVerdictThatHasWaitedLongest) {
   condemn_decoys(20);
+  fill_the_slot_of_link(23);
   condemn(route({0, 23, 25}));  // the last of all, by its routers' ids
   wait(1s);
   condemn_decoys(21);
@@ -122,6 +126,7 @@ TEST_F(AHoldoff, GivesAFreeSlotToTheVerdictThatHasWaitedLongest) {
 
 TEST_F(AHoldoff, GivesNoSlotToDecoysThatComeJustAsItHasRested) {
   condemn_decoys(20);
+  fill_the_slot_of_link(23);
   condemn(route({0, 23, 25}));
   wait(1s);
   keeper_.run(limits::kSlotRest);
@@ -144,6 +149,7 @@ TEST_F(AHoldoff, KeepsNoVerdictWaitingBehindOneThatTheLedgerWillNeverTake) {
 TEST_F(AHoldoff, FindsASlotInTimeBehindTheDecoysOfTwoRouters) {
   condemn_decoys(20);
   condemn_decoys(21);
+  fill_the_slot_of_link(1);
   wait(1s);
   condemn(route({0, 1, 25}));
   const Duration waited = wait_until_declared(route({0, 1, 25}));
@@ -152,11 +158,26 @@ TEST_F(AHoldoff, FindsASlotInTimeBehindTheDecoysOfTwoRouters) {
 
 TEST_F(AHoldoff, WaitsForOneRestAtMostHoweverManyRoutersMakeDecoys) {
   for (uint8_t faulty = 17; faulty < 24; ++faulty) condemn_decoys(faulty);
+  fill_the_slot_of_link(1, 17);
   wait(1s);
   condemn(route({0, 1, 25}));
   const Duration waited = wait_until_declared(route({0, 1, 25}));
   EXPECT_LE(waited, limits::kSlotRest * 1s + 2s);
   known_bug("full-slots", [&] { EXPECT_LE(waited, 2s); });
+}
+
+TEST_F(AHoldoff, WaitsForNoDecoysBehindOtherLinks) {
+  for (uint8_t faulty = 17; faulty < 24; ++faulty) condemn_decoys(faulty);
+  wait(1s);
+  condemn(route({0, 1, 25}));
+  EXPECT_LE(wait_until_declared(route({0, 1, 25})), 1s);
+}
+
+TEST_F(AHoldoff, KeepsAVerdictOnALinkUntilItHasASlot) {
+  condemn_decoys(20);
+  fill_the_slot_of_link(1);
+  condemn(route({0, 1}));
+  EXPECT_LE(wait_until_declared(route({0, 1})), (limits::kSlotRest + limits::kDelta + 1) * 1s);
 }
 
 TEST(TheHoldoffTime, IsNoneAmongSmallRoutersAndAtAHubLetsTwiceAsManySpeakAtEachStep) {

@@ -58,8 +58,10 @@ TEST(ADeclaration, IsSignedWhateverAnotherRouterHasDeclared) {
 
 TEST(ADeclaration, IsRefusedOutsideTheSlotsOrTheCertifiedLinks) {
   for (const pb::Record& record :
-       {declaration({1, 2}, kNow + 4, limits::kSlots), declaration({1, 24, 25}), declaration({1, 2, 1}),
-        declaration({1, 2, 3, 4, 5}), declaration({1, 2}, kNow + 4, 0, pb::Declaration::FREE)}) {
+       {declaration({1, 2}, kNow + 4, limits::kSlots), declaration({1, 24, 25}),
+        declaration({1, 2}, kNow + 4, link_slot(RouterId{3})), declaration({24}, kNow + 4, link_slot(RouterId{25})),
+        declaration({1, 2, 1}), declaration({1, 2, 3, 4, 5}),
+        declaration({1, 2}, kNow + 4, 0, pb::Declaration::FREE)}) {
     EXPECT_EQ(Keeper().ledger.submit(record, RouterId{0}), Reject::kMalformed);
   }
 }
@@ -96,6 +98,7 @@ TEST(AnAuthorWhoseSlotsALiarFills, MergesThemOnTheLiarAndExcludesNothingWithoutI
   for (uint8_t near = 1; near <= 4; ++near) {
     for (uint8_t next = 5; next <= 12; ++next) ASSERT_TRUE(declare(keeper, {0, near, next, 25}));
   }
+  ASSERT_TRUE(declare(keeper, {0, 20, 5, 25})) << "in that link's slot";
   EXPECT_FALSE(declare(keeper, {0, 20, 21}));
   keeper.run(limits::kSlotRest);
   EXPECT_TRUE(declare(keeper, {0, 20, 21}));
@@ -105,6 +108,33 @@ TEST(AnAuthorWhoseSlotsALiarFills, MergesThemOnTheLiarAndExcludesNothingWithoutI
   const uint64_t writes = keeper.ledger.last_ticket();
   EXPECT_TRUE(declare(keeper, {0, 13, 14, 25}));
   EXPECT_EQ(keeper.ledger.last_ticket(), writes);
+}
+
+TEST(AnAuthorWhoseLinksAreAllUnstable, HasHalfOfItsCommonSlotsLeftForSegments) {
+  Keeper keeper;
+  for (uint8_t near = 1; near < kRouters; ++near) ASSERT_TRUE(declare(keeper, {0, near}, Verdict::kUnstable));
+  for (uint8_t far = 2; far < 2 + limits::kSlots / 2; ++far) EXPECT_TRUE(declare(keeper, {0, 1, far}));
+  Keeper restarted;
+  restarted.boot(1, keeper.disk);
+  restarted.run(limits::kSlotRest);
+  for (const Declaration& one : keeper.ledger.declared()) EXPECT_TRUE(restarted.ledger.lift(one.segment));
+  restarted.flush();
+  keeper.hear_from(restarted);
+  EXPECT_THAT(keeper.ids(), IsEmpty());
+}
+
+TEST(AVerdictInALinksSlot, IsLiftedThoughTheLinkIsNoLongerCertified) {
+  pb::Certificate earlier = wire::peek<pb::Certificate>(certificate_of(0)).value();
+  *earlier.add_links() = earlier.links(0);
+  earlier.mutable_links()->rbegin()->set_neighbor(30);
+  pb::Record record = declaration({0, 30}, kNow - limits::kSlotRest, link_slot(RouterId{30}));
+  *record.mutable_declared()->mutable_certificates(0) = wire::certify(earlier, kOperator);
+  Keeper keeper;
+  keeper.keep(record);
+  ASSERT_THAT(keeper.ids(), testing::SizeIs(1));
+  EXPECT_TRUE(keeper.ledger.lift(route({0, 30})));
+  keeper.flush();
+  EXPECT_THAT(keeper.ids(), IsEmpty());
 }
 
 }  // namespace

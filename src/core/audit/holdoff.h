@@ -17,7 +17,7 @@ class Holdoff {
   Holdoff(const Clock& clock, crypto::Random& random, const routing::Topology& topology, verdict::Ledger& ledger)
       : clock_(clock), random_(random), topology_(topology), ledger_(ledger) {}
 
-  // A segment begins with this router. A verdict on a link does not wait: a router has few of those.
+  // A segment begins with this router. A verdict on a link waits only for a slot: a router has few of those.
   void declare(const Route& subject, verdict::Verdict verdict, std::string_view reason);
   // A verdict that is still waiting when its probation ends is dropped.
   void poll(const Penalty& penalty);

@@ -22,7 +22,7 @@ struct Probation {
 
 class Penalty {
  public:
-  // It may come to nothing, if the ledger has no free slot. The next offence then tries again.
+  // See audit/holdoff.h.
   using Declare = std::function<void(const Route& subject, verdict::Verdict verdict, std::string_view reason)>;
 
   Penalty(const Clock& clock, const link::Overload& overload, RouterId self, Declare declare)

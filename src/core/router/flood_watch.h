@@ -2,7 +2,7 @@
 // 2f + 1 of the offender's neighbours act. They include enough correct ones, and more would only add to the flood.
 #pragma once
 
-#include "audit/offences.h"
+#include "audit/penalty.h"
 #include "tally/context.h"
 #include "verdict/ledger_sync.h"
 
@@ -10,7 +10,8 @@ namespace tallymesh {
 
 class FloodWatch {
  public:
-  FloodWatch(tally::Context& context, verdict::LedgerSync& sync) : context_(context), sync_(sync) {}
+  FloodWatch(tally::Context& context, verdict::LedgerSync& sync, audit::Penalty& penalty)
+      : context_(context), sync_(sync), penalty_(penalty) {}
 
   void on_flood(RouterId neighbor) {
     if (is_our_turn_at(neighbor)) declare(neighbor, audit::Offence::kFlooding);
@@ -33,14 +34,14 @@ class FloodWatch {
     return before_us <= 2 * context_.ledger.f();
   }
 
-  // Past the penalty, which takes the probation over from the ledger.
+  // A flood may itself be why this router lags.
   void declare(RouterId neighbor, audit::Offence offence) {
-    const audit::Sanction& sanction = sanction_for(offence);
-    context_.ledger.declare({context_.self.id(), neighbor}, sanction.verdict, sanction.reason);
+    penalty_.report({context_.self.id(), neighbor}, offence, context_.clock.now(), audit::Shown::kByLasting);
   }
 
   tally::Context& context_;
   verdict::LedgerSync& sync_;
+  audit::Penalty& penalty_;
 };
 
 }  // namespace tallymesh

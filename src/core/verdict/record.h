@@ -16,6 +16,10 @@ constexpr bool is_blame(Verdict verdict) { return verdict >= Verdict::kAccused; 
 
 // Slot 32 held `congested` in earlier versions.
 inline constexpr size_t kFirstComplaintSlot = limits::kSlots + 1;
+// Beside its limits::kSlots common slots, an author has one for each certified link: see slots.h.
+inline constexpr size_t kFirstLinkSlot = 2 * limits::kSlots;
+static_assert(kFirstComplaintSlot + limits::kComplaintSlots <= kFirstLinkSlot);
+constexpr size_t link_slot(RouterId neighbor) { return kFirstLinkSlot + number(neighbor); }
 
 // Whoever can make one kind of record at will: see complaints.h.
 using Source = Route;
@@ -54,7 +58,8 @@ struct Record {
   Duration probation{};                 // likewise
   std::string key;                      // records with one key say the same, so the ledger keeps one of them
   std::string slot;                     // a declaration's key begins with this, and goes on with its rank
-  Rank rank;                            // a declaration's
+  uint32_t slot_number = 0;             // a declaration's
+  Rank rank;                            // likewise
   Source complains_of;                  // empty unless it is a complaint, which is a declaration without a verdict
   size_t certified_f = 0;               // the highest in its certificates: an outsider judges it by no less
   Shared<std::vector<Record>> grounds;  // a finding's accusations
@@ -97,6 +102,8 @@ auto pardons_among(auto& by_key) { return std::pair(by_key.lower_bound("pardon/"
 bool upholds(const Record& record, const Record::Party& convict);
 
 Route route_of(std::span<const Record::Party> parties);
+// The keys of all its slots begin with this.
+std::string slots_key(RouterId author, uint32_t generation);
 std::string slot_key(RouterId author, uint32_t generation, size_t slot);
 // Empty if it cannot be read.
 std::string declaration_key(const pb::Signed& declaration);

@@ -83,15 +83,30 @@ bool is_needless(const Declaration& wanted, std::span<const Declaration> slots, 
 
 std::optional<Declaration> place(Declaration wanted, std::span<const Declaration> slots, const ExcludedSet& excluded,
                                  size_t f) {
-  const auto is_spare = [&](const Declaration& one) { return is_free(one, slots, excluded); };
-  const Declaration* slot = nullptr;
-  for (const Declaration& one : slots) {
-    if (slot && reluctance_to_use(one, wanted) >= reluctance_to_use(*slot, wanted)) continue;
-    if (has_rested(one, wanted.since) && (one.segment == wanted.segment || is_spare(one))) slot = &one;
+  const auto is_ready = [&](const Declaration& one) {
+    return has_rested(one, wanted.since) && (one.segment == wanted.segment || is_free(one, slots, excluded));
+  };
+  const auto in = [&](const Declaration& slot) { return wanted.slot = slot.slot, wanted; };
+  const std::span<const Declaration> common = slots.first(limits::kSlots);
+  const Declaration* best = nullptr;
+  for (const Declaration& one : common) {
+    if ((!best || reluctance_to_use(one, wanted) < reluctance_to_use(*best, wanted)) && is_ready(one)) best = &one;
   }
-  if (!slot) return std::ranges::any_of(slots, is_spare) ? std::nullopt : merge(slots, wanted.since, f);
-  wanted.slot = slot->slot;
-  return wanted;
+  const auto own = std::ranges::find(slots, link_slot(wanted.segment[1]), &Declaration::slot);
+  const bool has_own = own != slots.end() && is_ready(*own);
+  if (best && reluctance_to_use(*best, wanted) == 0) return in(*best);
+  if (has_own && reluctance_to_use(*own, wanted) == 0) return in(*own);
+  // Links leave half of the common slots to segments. One that only fails can wait for its own slot's rest.
+  if (wanted.segment.size() == 2 && std::cmp_less_equal(std::ranges::count_if(common, is_ready), limits::kSlots / 2)) {
+    if (has_own) return in(*own);
+    const bool is_resting = own != slots.end() && !has_rested(*own, wanted.since);
+    if (is_resting && wanted.verdict == Verdict::kUnstable) return std::nullopt;
+  }
+  if (best) return in(*best);
+  const auto is_spare = [&](const Declaration& one) { return is_free(one, slots, excluded); };
+  if (auto merged = std::ranges::any_of(common, is_spare) ? std::nullopt : merge(common, wanted.since, f))
+    return merged;
+  return has_own ? std::optional(in(*own)) : std::nullopt;
 }
 
 }  // namespace tallymesh::verdict

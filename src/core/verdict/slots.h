@@ -1,5 +1,8 @@
 // A router's verdicts without blame stand in a fixed number of slots, each of which rests between versions. That bounds
 // what one author can make the mesh store. This is how an author chooses the slot.
+//
+// The common slots take any verdict. Each link has one more, for itself or a segment that begins with it, which is used
+// when those run short. So neither links that fail nor decoys behind other links keep a verdict back.
 #pragma once
 
 #include "verdict/excluded_set.h"
@@ -34,7 +37,7 @@ bool is_needless(const Declaration& wanted, std::span<const Declaration> slots, 
 Route merger_of(std::span<const Route> segments, size_t f);
 
 // What to sign for `wanted`: itself, with a slot; or when all are full, a merger that frees some. Empty if it must
-// wait.
+// wait. The common `slots` come first.
 std::optional<Declaration> place(Declaration wanted, std::span<const Declaration> slots, const ExcludedSet& excluded,
                                  size_t f);
 
