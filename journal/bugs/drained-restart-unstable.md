@@ -1,10 +1,13 @@
-# drained-restart-unstable
+# drained-restart-unstable: an edge's fourth drained restart made segments `unstable`
 
-**State:** not reached.
-**Known issue:** An edge's fourth restart within two minutes gets segments called `unstable`, although it was drained each time.
+**State:** fixed.
 
-**How it showed.** A tester showed it on real routers, with a control that passes.
+**How it showed.** A tester restarted an edge four times, 21 s apart, each time after `tally drain --wait` had succeeded. Two segments that end there became `unstable`.
 
-**Cause.** Not traced in full. A drain does not move an edge's own customers' traffic, so its links fail while they are in use.
+**Cause.** No drain moves the traffic to an edge's own customers. So each restart was an outage of the segments that end there, and spent their budget.
 
-**Test.** [The tester's script](../../tests/finds/reboots/drained-restart-unstable) is expected to fail. It has the steps.
+**Fix.** A segment gets one outage back when its far end, having been drained, advertises a new boot. Only that router can sign either, and it could confirm every packet anyway. The router before it gains no reset.
+
+**Test.** `AnEgressThatIsDrainedFirst.RestartsAgainAndAgainWithNoVerdict`. `AnEgressThatIsDrainedButDoesNotRestart` is the control.
+
+**Cost.** Eight bytes for each segment. A router that is the only way for others' traffic still spends their budget, and `tally drain --wait` fails there.

@@ -94,6 +94,19 @@ TEST(AnEgressThatIsDrainedFirst, IsUpgradedAndRolledBackWithNoVerdict) {
   EXPECT_THAT(outcome.verdicts(), testing::IsEmpty());
 }
 
+TEST(AnEgressThatIsDrainedFirst, RestartsAgainAndAgainWithNoVerdict) {
+  std::string events;
+  for (int at_s = 10; at_s < 120; at_s += 20)
+    events += fmt::format("{{at_s: {}, drain: [z], for_s: 3.5}}, {{at_s: {}, crash: [z], for_s: 1}},", at_s - 3, at_s);
+  EXPECT_THAT(play(past_x(true, 130, events)).verdicts(), testing::IsEmpty());
+}
+
+TEST(AnEgressThatIsDrainedButDoesNotRestart, GivesItsLinkNoOutageForFree) {
+  std::string events = "{at_s: 1, drain: [z]},";
+  for (int at_s = 10; at_s < 120; at_s += 20) events += fmt::format("{{at_s: {}, cut: [[c, z]], for_s: 1}},", at_s);
+  EXPECT_THAT(play(past_x(true, 160, events)).verdicts(), testing::Contains("unstable:x:c:z"));
+}
+
 TEST(ADrainedLink, IsLeftAloneThroughCutsAndARestartUntilThatIsUndone) {
   sim::Simulation run(past_x(true, 60, R"(
       {at_s: 6, cut: [[x, c]], for_s: 3}, {at_s: 20, cut: [[x, c]], for_s: 3}, {at_s: 34, cut: [[x, c]], for_s: 3},
