@@ -1,10 +1,11 @@
-# idle-but-congested
+# idle-but-congested: a router that had dropped nothing was `congested` for its neighbour's overflow
 
-**State:** not reached.
-**Known issue:** A router that has dropped nothing can be `congested` after it and an overloaded neighbour restart.
+**State:** fixed.
 
-**How it showed.** A tester showed it on real routers, with a control that passes.
+**How it showed.** A tester restarted c with a torn disk, and 7 s later its neighbour b, whose link to c was overloaded. c had dropped nothing, and became `congested`.
 
-**Cause.** Not traced in full. It needs a start with a torn disk in the second half of an interval: compare [needless-congested](needless-congested.md).
+**Cause.** The upstream end objected to an interval of which neither had counts. Each admitted at the same objection that it could not tell: b because its disk said that it had overflowed, and c because its disk said nothing.
 
-**Test.** [The tester's script](../../tests/finds/reboots/idle-but-congested) is expected to fail. It has the steps.
+**Fix.** Only a router that knows of drops admits anything. See [needless-congested](needless-congested.md), which has the cost.
+
+**Test.** `AnIdleRouterThatHasLostItsDisk`, at five points of an interval.

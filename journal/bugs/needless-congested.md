@@ -1,7 +1,6 @@
 # needless-congested: one message made idle routers call themselves `congested`
 
-**State:** partly fixed; the rest is impossible.
-**Known issue:** For ten minutes after a router joins a running mesh with an empty or old disk, a faulty router nearby can make it `congested` though it is idle. It then says only that it cannot tell, but traffic shuns it, and the alert fires.
+**State:** fixed.
 
 **How it showed.** One made-up objection gave `congested:x` and `congested:y`, with no queue drop and no restart.
 
@@ -28,3 +27,9 @@ The second also fails with the disk kept. The check counts only the drops since 
 **A second reader of the second fix**, by reading only. The edit of `verdicts_after_a_restart` changes no check. A dropper gains nothing by `cannot_tell` in routing, but it does get the milder words in `explain`, which say that a dropper can say the same.
 
 **With an old disk.** In seed 2379038050 a router whose only way on is an attacker comes back from a backup, and says 30 s later that it cannot tell. It holds with the disk kept.
+
+**Third fix.** The argument above knew only two choices, a `congested` router or a `lossy` segment. The third is to let the judge say what happened: a router in the segment failed, and packets were lost.
+A router now admits only if its counts or its disk show drops. Those of its first seconds count too: without them, `seed-3129008313` had a sound segment `unstable` on 4 seeds of 40. If a plea for lost counts stays unadmitted, and that router's link has been down since, the judge calls that one segment `unstable`. It does so where it would have called it `lossy`, and for as long, so a dropper gains no time.
+An objector gains nothing, as it is an end of the segment. `AnObjectorToOverflowFromBeforeALostDisk.MakesNoIdleRouterCallItselfCongested` now holds, and `AnAccount.IsUnstableIfAnInnerRouterHasForgottenItsOverflow` is for the judge.
+
+**Its cost.** A router may lose its disk just after it has begun to overflow, before it has admitted that, and never overflow again. The segments that lost packets there are then `unstable` for 10 minutes, where the whole router was `congested` for 5.

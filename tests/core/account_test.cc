@@ -188,6 +188,17 @@ TEST_F(AnAccount, WaitsForADeclarationOnlyOnce) {
   EXPECT_EQ(compare({.undeclared = 100}), 86 + 90);
 }
 
+TEST_F(AnAccount, IsUnstableIfAnInnerRouterHasForgottenItsOverflow) {
+  use_up_the_burst();
+  send(1000, 100);
+  const Pleas pleas{.undeclared = tally::Overflows::kAnyNumber, .is_forgotten = true};
+  compare(pleas);
+  chain_.wait(limits::kObjections * limits::kSummaryRetry);
+  EXPECT_EQ(compare(pleas), 0);
+  EXPECT_THAT(own_.context.ledger.declared(),
+              ElementsAre(testing::Field(&verdict::Declaration::verdict, verdict::Verdict::kUnstable)));
+}
+
 TEST_F(AnAccount, TakesNoOverflowForAProtectedPacketWithinItsFloor) {
   send(90, 50);
   send(10, 0, Class::kProtected);

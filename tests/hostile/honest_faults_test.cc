@@ -34,6 +34,24 @@ events: [{}])",
   EXPECT_TRUE(outcome.passes_every_check_but({}));
 }
 
+// c has wide links out. b's link to it overflows, and b restarts before it has had to admit that.
+TEST(AnIdleRouterThatHasLostItsDisk, IsNotCongestedForItsNeighboursOverflow) {
+  Sketch map;
+  map.line({"a", "b"}, "cost: 10, delay_ms: 2, capacity_mbps: 100")
+      .line({"b", "c"}, "cost: 10, delay_ms: 2, capacity_mbps: 1");
+  map.line({"c", "z"}, "cost: 10, delay_ms: 2, capacity_mbps: 100");
+  for (int phase = 0; phase < 5; ++phase) {
+    const Outcome outcome(sim::Simulation(map.scenario(1, fmt::format(R"(
+duration_s: 50
+protocol: {{k: 2, max_compromised: 2}}
+traffic: {{pps_per_router: 0, streams: [{{name: acme, from: a, to: z, pps: 200, size: 800, start_s: {0}}}]}}
+events: [{{at_s: {1}, crash: [c], for_s: 2, disk: empty}}, {{at_s: {2}, crash: [b], for_s: 2}}])",
+                                                                      7 + phase, 5 + phase, 14 + phase)))
+                              .finish());
+    EXPECT_THAT(outcome.verdicts(), testing::ElementsAre("congested:b")) << phase;
+  }
+}
+
 // Three streams cross the hub, and their next routers each fail four times. `fault` is of router {0}.
 Outcome around_a_hub(Sketch map, int k, const std::vector<std::string>& egresses, const std::string& fault) {
   std::string streams;

@@ -50,10 +50,10 @@ class Admissions final : link::Offers::Owner {
   // At boot.
   void load(const std::map<std::string, std::string>& stored);
 
-  // Whether its queues may have dropped more than a few packets in the time that a summary can ask about. The counts
-  // do not survive a restart, but this does.
+  // Whether its queues are known to have dropped more than a few packets, in the time that a summary can ask about. The
+  // counts do not survive a restart, but this does. A router that has lost its disk too admits nothing: see Pleas.
   bool may_have_overflowed() const;
-  // The counts are gone, and may have shown that.
+  // The counts are gone, and showed that.
   void suppose_overflow() { supposed_until_ = context_.clock.now() + limits::kLongProbation; }
 
   // This router has cause to say it, and so says it for limits::kCongestedTime more.

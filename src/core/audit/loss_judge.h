@@ -18,6 +18,7 @@ struct Pleas {
   int64_t declared = 0;
   int64_t undeclared = 0;
   int64_t beyond_floors = 0;  // of the declared: see Admissions::excuses_floors_to
+  bool is_forgotten = false;  // one that has not declared itself has restarted since, and cannot tell
 };
 
 // Of CPU, among the routers around the judge: see link/overload.h.
