@@ -1,10 +1,13 @@
-# observer-misses-a-second-dropper
+# observer-misses-a-second-dropper: with `observe_only`, one accusation hid every other dropper on its route
 
-**State:** not reached.
-**Known issue:** With `observe_only`, once anything on a route is accused, loss of that route's packets makes no segment `lossy`, however great it is.
+**State:** fixed.
 
-**How it showed.** A tester showed it on real routers, with a control that passes.
+**How it showed.** A tester had a link accused in a mesh that only observes. Another router, three hops on, then dropped 20% for over a minute, and got no verdict.
 
-**Cause.** `RouteFilter::rule_on` objects to every barred route at an observer, so each packet on it is credited in every segment.
+**Cause.** An observer passes on what a router that enforces would refuse. It did not know which routers do, so it credited every packet on a barred route, in every segment.
 
-**Test.** [The tester's script](../../tests/finds/detection/observer-misses-a-second-dropper) is expected to fail. It has the steps.
+**Fix.** A router advertises that it only observes. An observer gives the credit only if one of the next `k` routers does not. A router that begins to enforce waits 3 s, until all have heard.
+
+**Test.** `ADropperOnARouteThatObserversKeepUsing`. `AnObserverThatBeginsToEnforce` is the control.
+
+**Cost.** Three bytes in an observer's advertisement. A dropper among observers can say that it enforces, and drop what is on an accused route, as a correct router that enforces would. Nothing tells the two apart.

@@ -45,5 +45,34 @@ TEST(ADropperThatBlamesItsWire, GetsNoVictimBackAfterItsProbation) {
   EXPECT_LE(harm_lasted(outcome), kMinute);
 }
 
+// x is accused, but the stream stays on its route.
+scenario::Scenario observers(const std::string& more_events) {
+  return Sketch()
+      .line({"a", "x", "b", "c", "w", "z"})
+      .scenario(1, fmt::format(R"(
+duration_s: 50
+protocol: {{k: 1, max_compromised: 2, observe_only: true}}
+traffic: {{pps_per_router: 0, streams: [{{name: acme, from: a, to: z, pps: 100}}]}}
+events: [{{at_s: 3, attack: {{routers: [x], action: drop, rate: 0.2, cover: lie}}, for_s: 1}}, {}])",
+                               more_events));
+}
+
+TEST(ADropperOnARouteThatObserversKeepUsing, GetsItsVerdictThoughAnotherIsAccusedThere) {
+  const Outcome outcome(
+      sim::Simulation(observers("{at_s: 12, attack: {routers: [w], action: drop, rate: 0.2, cover: wire}}")).finish());
+  EXPECT_THAT(outcome.verdicts(), testing::AllOf(Contains(testing::StartsWith("accused:")), Contains("lossy:c:w:z")));
+}
+
+TEST(AnObserverThatBeginsToEnforce, MakesNothingLossyByWhatItRefuses) {
+  sim::Simulation run(observers(""));
+  run.run_until(15s);
+  RouterConfig config = run.plan().config(RouterId{4});
+  config.observe_only = false;
+  ASSERT_EQ(run.router("w")->reconfigure(config), "");
+  const Outcome outcome(run.finish());
+  EXPECT_EQ(loss_between(outcome, 20, 45), 1);
+  EXPECT_THAT(outcome.verdicts(), testing::Each(testing::StartsWith("accused:")));
+}
+
 }  // namespace
 }  // namespace tallymesh::attack

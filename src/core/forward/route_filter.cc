@@ -55,22 +55,29 @@ RouteFilter::Ruling RouteFilter::rule_on(const Route& route, size_t position, st
                                                    position - 1, 2)) >= verdict::Verdict::kAccused;
   const Duration wait =
       is_at_the_blame ? wait_at_the_blame(context_.topology, route, position) : wait_at(position, route.size());
-  const bool is_enforced = !observe_only_ && was_barred(route, wait) == Barred::kThroughout;
+  const bool is_enforced = !observes() && was_barred(route, wait) == Barred::kThroughout;
   // The router before this one gives no credit until it too has heard that a link was taken out.
   if (refusal == Drop::kBadRoute) {
     return {refusal, is_enforced || context_.refusal_of(route, context_.known_to_all()) == Drop::kBadRoute};
   }
   if (is_enforced) return {refusal, true};
-  return {observe_only_ || may_be_behind(route, position, wait) ? refusal : std::nullopt};
+  return {may_be_refused_further_on(route, position, wait) ? refusal : std::nullopt};
 }
 
-// The inner routers of our segments cannot have heard long before us, unless a link to them was down.
-bool RouteFilter::may_be_behind(const Route& route, size_t position, Duration wait) const {
+// The inner routers of our segments cannot have heard long before us, unless a link to them was down. But they do not
+// wait for a router that only observes.
+bool RouteFilter::may_be_refused_further_on(const Route& route, size_t position, Duration wait) const {
   const size_t end = std::min<size_t>(position + context_.self.certificate.max_adjacent + 1, route.size() - 1);
   for (size_t inner = position + 1; inner < end; ++inner) {
+    if (observes() && !context_.topology.node(route[inner]).observes_only) return true;
     if (!context_.topology.was_up_since(route[inner - 1], route[inner], context_.known_to_all() - wait)) return true;
   }
   return false;
+}
+
+// Observers before this router give no credit for what it refuses until they have heard that it does.
+void RouteFilter::set_observe_only(bool observe_only) {
+  observes_until_ = observe_only ? Instant::max() : std::min(observes_until_, context_.clock.now());
 }
 
 // What a router learns before it has caught up, the others have long been enforcing.
