@@ -1,7 +1,6 @@
 # guess-drops-admissions: a mesh that boots with a wrong time forgets who is `congested`
 
-**State:** partly fixed; the rest was not reached.
-**Known issue:** If all routers boot with a time that is minutes off or more, they forget who is `congested` until they know the time, or that router overflows again.
+**State:** fixed.
 
 **How it showed.** `WrongClocks.CostOnlyTime` found it.
 
@@ -10,3 +9,7 @@
 **Fix.** Its author signs it anew once it knows the time, unless it has restarted again by then.
 
 **Test.** In `WrongClocks.CostOnlyTime` the check of the admission is expected to fail where all clocks are an hour off or more, and NTP never returns.
+
+**Second fix.** No date ends an admission from the disk until the time is known, or the router has run for 5 minutes, which is the longest that one can have left. Meanwhile it holds up no version that fits the guessed time. That check now holds.
+
+**Cost.** After a long power cut, a mesh that does not know the time shows old admissions for up to 5 minutes.

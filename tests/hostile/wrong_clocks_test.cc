@@ -120,12 +120,7 @@ TEST_P(WrongClocks, CostOnlyTime) {
     const bool answers = router(name).status(Router::Detail::kBrief).state() == "running";
     ASSERT_EQ(answers, can_know);
     ASSERT_NEAR(time_at(name), can_know ? start + seconds(run_.now()) : time_at('a'), 1);
-    std::set<std::string> held = held_by(name);
-    if (!answers && std::chrono::abs(error) > limits::kCongestedTime) {
-      known_bug("guess-drops-admissions", [&] { EXPECT_THAT(held, testing::Contains("congested:y")); });
-      held.insert("congested:y");
-    }
-    ASSERT_EQ(held, before[name]);
+    ASSERT_EQ(held_by(name), before[name]);
   }
   EXPECT_EQ(run_.route_of_stream("acme"), map_.route({"a", "b", "y", "c", "z"}));
 

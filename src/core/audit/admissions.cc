@@ -52,6 +52,8 @@ void Admissions::load(const std::map<std::string, std::string>& stored) {
     has_overflowed_ = kept.has_overflowed();
   }
   if (has_overflowed_) suppose_overflow();
+  undated_ = all_known();
+  undated_until_ = context_.clock.now() + limits::kCongestedTime;
   if (const auto own = known_.find(context_.self.id()); own != known_.end() && !own->second->cannot_tell)
     stored_end_ = own->second->end() + context_.clock.shift();
   enforce(all_known());
@@ -101,7 +103,7 @@ void Admissions::renew() {
     says.set_input_limit_mbps(input_limit_mbps_);
     says.set_limited_from(tally::interval_of(clock.packet_time()));
   }
-  if (admits()) {
+  if (standing(context_.self.id())) {
     const Admission& own = *known_.at(context_.self.id());
     const bool lasts =
         own.version.first == says.generation() && own.end() > clock.packet_time() + limits::kAdmissionRenewal;
@@ -117,6 +119,7 @@ void Admissions::renew() {
 }
 
 void Admissions::keep(const std::shared_ptr<const Admission>& admission) {
+  undated_.erase(admission->router());
   unwritten_[admission->router()] = known_[admission->router()] = admission;
   if (admission->input_limit_mbps > 0) crowded_turns_ = Ticker(limits::kCrowdedSpacing);  // floors wait for it
 }
@@ -135,7 +138,7 @@ bool Admissions::excuses_floors_to(RouterId router, tally::Interval interval) co
 void Admissions::back_plea(RouterId router, RouterId neighbor) {
   const link::Link* link = context_.links.find(neighbor);
   const auto held = known_.find(router);
-  if (!link || !link->session() || held == known_.end()) return;
+  if (!link || !link->session() || !standing(router)) return;
   Peer& peer = peer_on(*link);
   if (std::max(peer.holds[router], peer.pleaded[router]) >= held->second->version) return;
   pb::Control message;
@@ -171,7 +174,7 @@ void Admissions::owe(Peer& peer, RouterId author) {
 
 // Only what is on the disk is offered.
 link::Offers::Item Admissions::item_of(RouterId author) const {
-  const auto held = versions_.find(author);
+  const auto held = undated_.contains(author) && !standing(author) ? versions_.end() : versions_.find(author);
   const bool is_pending = unwritten_.contains(author) || (writing_ && writing_->second.contains(author));
   return {.version = held == versions_.end() ? Admission::Version() : held->second, .is_pending = is_pending};
 }
@@ -184,10 +187,20 @@ void Admissions::on_offers(RouterId from, const pb::Offers& offers) {
 }
 
 bool Admissions::stands(RouterId router, Admission::Version version) const {
-  const verdict::ExcludedSet& excluded = context_.ledger.excluded();
   const Duration left = tally::start_of(version.second) - context_.clock.packet_time();
-  return left > 0s && left <= kHorizon && !excluded.is_dead_key(router, version.first) &&
-         !excluded.is_convicted(router);
+  return left > 0s && left <= kHorizon && !is_void(router, version);
+}
+
+bool Admissions::is_void(RouterId router, Admission::Version version) const {
+  const verdict::ExcludedSet& excluded = context_.ledger.excluded();
+  return excluded.is_dead_key(router, version.first) || excluded.is_convicted(router);
+}
+
+// Not one that is kept only because the time is not known. That must hold up no other.
+const Admission* Admissions::standing(RouterId router) const {
+  const auto held = known_.find(router);
+  if (held == known_.end()) return nullptr;
+  return undated_.contains(router) && !stands(router, held->second->version) ? nullptr : held->second.get();
 }
 
 void Admissions::on_message(RouterId from, const pb::Admissions& bundle) {
@@ -206,8 +219,7 @@ std::optional<Reject> Admissions::take(RouterId from, Peer& peer, const pb::Sign
     return Reject::kMalformed;
   const RouterId router = wire::router_id(says->router());
   const Admission::Version version = version_of(*says);
-  const auto held = known_.find(router);
-  if (held == known_.end() || held->second->version < version) {
+  if (const Admission* held = standing(router); !held || held->version < version) {
     if (!stands(router, version)) return std::nullopt;
     const wire::Certificate* author = context_.topology.certificate(router);
     if (!author || author->generation < says->generation()) {
@@ -248,13 +260,14 @@ void Admissions::serve_all() {
   is_any_owed_ = is_any_left;
 }
 
-// A mesh that has booted with a wrong time has dropped it. Only its author can date it anew.
+// A mesh that has run with a wrong time may have dropped it. Only its author can date it anew.
 void Admissions::restore_own() {
   const Clock& clock = context_.clock;
   if (!stored_end_ || !clock.is_known()) return;
   const Duration left = *stored_end_ - clock.mesh();
   stored_end_.reset();
-  if (left > kHorizon || (admits() && !known_.at(context_.self.id())->cannot_tell)) return;
+  const Admission* own = standing(context_.self.id());
+  if (left > kHorizon || (own && !own->cannot_tell)) return;
   const Instant end = clock.now() + std::clamp<Duration>(left, 0s, limits::kCongestedTime);
   counted_cause_until_ = std::max(counted_cause_until_, end);
   cause_lasts_until_ = std::max(cause_lasts_until_, end);
@@ -270,8 +283,11 @@ void Admissions::review() {
       break;
     }
   }
+  if (context_.clock.is_known() || context_.clock.now() >= undated_until_) undated_.clear();
   for (const auto& [router, admission] : known_.in_order()) {
-    if (!stands(router, admission->version)) unwritten_[router] = nullptr;
+    const bool has_ended =
+        undated_.contains(router) ? is_void(router, admission->version) : !stands(router, admission->version);
+    if (has_ended) unwritten_[router] = nullptr;
   }
   for (const auto& [router, admission] : unwritten_) {
     if (!admission) known_.erase(router);

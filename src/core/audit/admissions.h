@@ -101,6 +101,8 @@ class Admissions final : link::Offers::Owner {
   void owe(Peer& peer, RouterId author);
   Peer& peer_on(const link::Link& link);
   bool stands(RouterId router, Admission::Version version) const;
+  bool is_void(RouterId router, Admission::Version version) const;
+  const Admission* standing(RouterId router) const;
   std::optional<Reject> take(RouterId from, Peer& peer, const pb::Signed& envelope);
   void keep(const std::shared_ptr<const Admission>& admission);
   void renew();
@@ -117,7 +119,9 @@ class Admissions final : link::Offers::Owner {
   bool has_overflowed_ = false;  // for the disk
   Listener* listener_ = nullptr;
   HashMap<RouterId, std::shared_ptr<const Admission>> known_;  // their signatures are good
-  Held unwritten_;  // the changes to those. Null stands for one that has ended
+  Held unwritten_;           // the changes to those. Null stands for one that has ended
+  Held undated_;             // those from the disk, which no date ends until the time is known,
+  Instant undated_until_{};  // or none can have any time left
   bool is_overflow_written_ = true;
   std::optional<std::pair<uint64_t, Held>> writing_;  // changes, with their ticket
   AdmissionBook book_{context_};
