@@ -1,7 +1,6 @@
 # hub-of-crashers: a hub that never failed was `unstable` as a whole, because three neighbours kept crashing
 
-**State:** partly fixed; the rest was tried and failed.
-**Known issue:** A hub that never fails is `unstable` as a whole if more than `f` of its busy neighbours keep being cut off for about half a second or less, long enough to fail that link but not an idle one that each has besides.
+**State:** fixed.
 
 **How it showed.** A tester had three neighbours of a hub crash four times each. Once the links' verdicts were lifted the hub was `unstable` for 10 minutes, and traffic that had nothing to do with them left it.
 
@@ -33,3 +32,10 @@ But chance loses such datagrams too: a hub whose own links kept failing was foun
 
 **Second reader.** A tester repeated the case with idle links on real routers: both hubs were `unstable` before the second fix, and neither with it.
 A hub that was itself cut off under load, five times for 0.18 s or for 1.5 s, got the same verdicts with the fix as without, and was `unstable` as a whole at the second long cut. The test that lost its mark has the same check.
+
+**Third fix.** "No `f` others explain it" is an argument about liars, and `f` does not bound the routers that fail. So no router is `unstable` as a whole any more: only links and segments are. That test now holds.
+
+But a dropper can fail its links in turn, and without the rule each link would need two failures of its own. So routes still put the same price on such a router, by the same records, as policy and not as a verdict. It is in no answer, alert or seal.
+`spared` and `was_cut_off` stay for that price: without them, traffic would leave every hub whose neighbours crash. `AHubWhoseOwnLinksKeepFailing.IsLeftAsSoonAsTheThirdIsUnstable` and `AHubWhoseNeighboursKeepCrashing.KeepsItsOtherTraffic` hold before and after, but for the verdict.
+
+**Its cost.** An operator sees a failing router's links, and no longer its name. In the case of 0.31 s, traffic still takes a cheap way round the hub for 30 s: to those who route, that hub looks just like one that fails its busy links.

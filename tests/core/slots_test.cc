@@ -87,7 +87,8 @@ TEST(Declarations, NameARouterOnlyIfNoFOthersExplainThem) {
   keeper.keep(declaration({2, 1, 3}));
   keeper.keep(segment_accusation({4, 1, 5}));
   keeper.keep(declaration({6, 1}, kNow + 4, 0, pb::Declaration::UNSTABLE));
-  EXPECT_EQ(keeper.ledger.excluded().verdict_on(route({1})), Verdict::kUnstable);
+  EXPECT_EQ(keeper.ledger.excluded().verdict_on(route({1})), std::nullopt) << "any number of routers may fail";
+  EXPECT_THAT(keeper.ledger.excluded().amid_failures(), ElementsAre(RouterId{1}));
   keeper.keep(declaration({7, 1, 8}));
   EXPECT_EQ(keeper.ledger.excluded().verdict_on(route({1})), Verdict::kLossy);
 }

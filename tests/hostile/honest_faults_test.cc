@@ -97,11 +97,37 @@ TEST(AHubWhoseNeighboursKeepCrashing, IsNotCalledUnstableIfTheyCarryTransit) {
   EXPECT_THAT(outcome.verdicts(), Not(Contains("unstable:hub")));
 }
 
-// Its neighbours stay joined to the mesh, by a way that is too dear to use.
-TEST(AHubWhoseOwnLinksKeepFailing, IsStillCalledUnstable) {
+// Three neighbours of the hub each have `fault` twice. The stream crosses none of their links, and has a way round.
+bool does_a_bystander_leave_the_hub(const std::string& fault, double for_s) {
   Sketch map = star();
-  map.line({"y0", "y1", "y2", "a0"}, "cost: 1000, delay_ms: 5");
-  EXPECT_THAT(around_a_hub(map, 1, {"y0", "y1", "y2"}, "cut: [[hub, {0}]]").verdicts(), Contains("unstable:hub"));
+  map.line({"a0", "round", "a1"}, "cost: 12, delay_ms: 5").line({"y0", "y1", "y2", "a0"}, "cost: 1000, delay_ms: 5");
+  std::string events;
+  for (int index = 0; index < 3; ++index) {
+    for (const int at_s : {3, 20}) {
+      events += fmt::format("{{at_s: {}, {}, for_s: {}}},", at_s + 3 * index,
+                            fmt::format(fmt::runtime(fault), nth("y", index)), for_s);
+    }
+  }
+  sim::Simulation run(map.scenario(1, fmt::format(R"(
+duration_s: 35
+protocol: {{k: 1, max_compromised: 2}}
+traffic: {{pps_per_router: 0, streams: [{{name: acme, from: a0, to: a1, pps: 20}}]}}
+events: [{}])",
+                                                  events)));
+  run.run_until(28s);
+  const bool has_left = run.route_of_stream("acme") != map.route({"a0", "hub", "a1"});
+  const auto verdicts = Outcome(run.finish()).verdicts();
+  EXPECT_THAT(verdicts, AllOf(Contains("unstable:hub:y2"), Not(Contains("unstable:hub"))));
+  return has_left;
+}
+
+TEST(AHubWhoseOwnLinksKeepFailing, IsLeftAsSoonAsTheThirdIsUnstable) {
+  EXPECT_TRUE(does_a_bystander_leave_the_hub("cut: [[hub, {0}]]", 1.5));
+}
+
+TEST(AHubWhoseNeighboursKeepCrashing, KeepsItsOtherTraffic) {
+  EXPECT_FALSE(does_a_bystander_leave_the_hub("crash: [{0}]", 1.5));
+  EXPECT_FALSE(does_a_bystander_leave_the_hub("partition: [{0}]", 1.5));
 }
 
 // From the second cut on the dead time has grown, and the links stay up.
@@ -256,7 +282,7 @@ TEST(AHubWhoseLeavesAreTwiceCutOffForAThirdOfASecond, IsNotCalledUnstableThoughT
 TEST(AHubWhoseLeavesAreTwiceCutOffForJustOverTheDeadTime, IsNotCalledUnstableThoughTheyHaveIdleLinks) {
   const auto verdicts = verdicts_if_leaves_are_twice_cut_off(0.31);
   ASSERT_THAT(verdicts, Contains("unstable:hub:y0"));
-  known_bug("hub-of-crashers", [&] { EXPECT_THAT(verdicts, Not(Contains("unstable:hub"))); });
+  EXPECT_THAT(verdicts, Not(Contains("unstable:hub")));
 }
 
 }  // namespace

@@ -31,7 +31,8 @@ events:
   - {at_s: 23, partition: [p, p2], for_s: 1.5}
   - {at_s: 26, partition: [q, q2], for_s: 1.5})"));
   EXPECT_THAT(outcome.verdicts(), Not(Contains("unstable:h")));
-  EXPECT_THAT(outcome.verdicts(), testing::IsSupersetOf({"unstable:p", "unstable:q"}));
+  EXPECT_THAT(outcome.verdicts(),
+              testing::IsSupersetOf({"unstable:h:p", "unstable:h:q", "unstable:a:p", "unstable:z:q"}));
 }
 
 TEST(ADropperThatBlamesItsWire, IsExcludedByTheRoutersBehindItToo) {

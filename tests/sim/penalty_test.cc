@@ -84,7 +84,7 @@ TEST(ARouterWhoseNeighboursEachCrashTwice, IsNotUnstableAsAWhole) {
       {at_s: 5, crash: [b], for_s: 2}, {at_s: 11, crash: [c], for_s: 2},
       {at_s: 25, crash: [b], for_s: 2}, {at_s: 31, crash: [c], for_s: 2})"))
                                   .finish());
-  EXPECT_THAT(found, testing::IsSupersetOf({"unstable:b", "unstable:c"}));
+  EXPECT_THAT(found, testing::IsSupersetOf({"unstable:a:b", "unstable:b:z", "unstable:a:c", "unstable:c:z"}));
   EXPECT_THAT(found, Each(testing::AnyOf(testing::HasSubstr(":b"), testing::HasSubstr(":c"))));
 }
 
