@@ -262,6 +262,15 @@ TEST_F(AnAccount, AllowsOneOutageForEachOfItsRouters) {
   EXPECT_THAT(verdicts(), ElementsAre("unstable:a:b:c"));
 }
 
+TEST_F(AnAccount, HasItsWholeRationOfOutagesAgainAfterAPardon) {
+  for (int outage = 0; outage < 6; ++outage) {
+    if (outage == 3) accounts_.forgive(RouterId{kInner});
+    send(10, 10);
+    fail_a_link();
+  }
+  EXPECT_THAT(verdicts(), IsEmpty());
+}
+
 // As when two neighbours die together: the link between them is seen to fail only as the first of them comes back.
 TEST_F(AnAccount, CountsOneOutageIfALinkFailsJustBeforeAnotherReturns) {
   for (int outage = 0; outage < 4; ++outage) {
