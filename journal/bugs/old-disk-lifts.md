@@ -1,7 +1,7 @@
 # old-disk-lifts: a router that is restored from a backup lifts its own newer verdict at every router
 
 **State:** partly fixed; the rest is impossible.
-**Known issue:** A `lossy` or `unstable` verdict is lost if its author loses it with its disk, and four other starts of that author, none with a whole store, each use the same slot without having heard of it. The next offence gives it again.
+**Known issue:** A `lossy` or `unstable` verdict is lost if its author loses it with its disk, and then starts four more times without having heard of it, each time with another old or empty disk or with a verdict for every slot. The next offence gives it again.
 
 **How it showed.** A tester backed up z while its first slot held a passing `unstable`. Later z put `lossy:q3:z` into that slot. z and a neighbour were restored, and for 4 s reached only each other.
 When the cut healed, every router readmitted `lossy:q3:z`, 5.5 s after it was given.
@@ -18,3 +18,9 @@ Second, the same caution held after every start until the router had been joined
 **What is left.** An author that has forgotten a slot must give no verdict, or add to what others store. With bounded storage something must then go, and here it is the lowest of five branches.
 The four starts usually follow the loss of the disk, all behind one cut. They may also come before the verdict: it is then signed by an empty disk behind a cut, and that disk is lost too before the cut heals.
 `AnAuthor.LosesNoVerdictInFourStartsThatHaveForgottenIt` is expected to fail.
+
+**Second fix.** An author begins a fourth branch in a slot only if no other slot is ready. So after one loss of its disk it can reboot behind a cut, and give a verdict each time, some 96 times before a forgotten one can fall. That test now holds, and `...AndUseEverySlot` is expected to fail.
+Its cost: a router that reboots often reaches its bound of 128 lifted records sooner.
+
+**Weighed.** To give no verdict until the author has caught up. That does not end the bug, as a router catches up from any neighbour with a history, also behind a cut: the test's author has caught up.
+To wait for most of the mesh would end it, but for a verdict that only a minority holds. Then no dropper is excluded in a small partition, or in a mesh that waits for its operator, however long that lasts. A verdict that comes again at the next offence is the smaller loss.

@@ -127,6 +127,18 @@ class AnAuthor : public testing::Test {
       lift(2);
     }
   }
+  void use_every_slot_in(size_t starts) {
+    for (; starts > 0; --starts) {
+      start(author_->disk);
+      for (uint8_t one = 0; one < limits::kSlots; ++one) {
+        const Route segment = route({0, static_cast<uint8_t>(2 + one / 16), static_cast<uint8_t>(4 + one % 16)});
+        ASSERT_TRUE(author_->ledger.declare(segment, Verdict::kLossy, ""));
+      }
+      rest();
+      for (const Declaration& one : author_->ledger.declared()) ASSERT_TRUE(author_->ledger.lift(one.segment));
+      rest();
+    }
+  }
   void heal() {
     mesh_.hear_from(*author_);
     author_->hear_from(mesh_);
@@ -205,11 +217,11 @@ TEST_F(AnAuthor, ThatKeepsItsDiskLosesNoVerdictHoweverOftenItReboots) {
   declare(3);
   heal();
   EXPECT_THAT(mesh_.ids(), ElementsAre("lossy:a:b", "lossy:a:d"));
-  EXPECT_EQ(mesh_.ledger.records().size(), 1 + limits::kBranches);
+  EXPECT_EQ(mesh_.ledger.records().size(), 1 + 2 * limits::kBranches) << "the first verdict, and one for each start";
 }
 
 TEST_F(AnAuthor, WithAnEmptyDiskDeclaresAgainWhatItsForgottenBranchesEvict) {
-  use_the_first_slot_in(limits::kBranches + 1);
+  use_every_slot_in(limits::kBranches + 1);
   heal();
   start({});
   declare(1);
@@ -225,12 +237,12 @@ TEST_F(AnAuthor, WithAnEmptyDiskDeclaresAgainWhatItsForgottenBranchesEvict) {
   author_->ledger.declare_again();
   rest();
   EXPECT_THAT(author_->ids(), IsEmpty());
-  EXPECT_EQ(author_->ledger.records().size(), limits::kBranches);
+  EXPECT_EQ(author_->ledger.records().size(), limits::kSlots * limits::kBranches);
 }
 
 TEST_F(AnAuthor, LosesNoVerdictInThreeStartsThatHaveForgottenIt) {
   forget_a_verdict();
-  use_the_first_slot_in(3);
+  use_every_slot_in(3);
   heal();
   EXPECT_THAT(mesh_.ids(), ElementsAre("lossy:a:b"));
 }
@@ -238,6 +250,13 @@ TEST_F(AnAuthor, LosesNoVerdictInThreeStartsThatHaveForgottenIt) {
 TEST_F(AnAuthor, LosesNoVerdictInFourStartsThatHaveForgottenIt) {
   forget_a_verdict();
   use_the_first_slot_in(4);
+  heal();
+  EXPECT_THAT(mesh_.ids(), ElementsAre("lossy:a:b"));
+}
+
+TEST_F(AnAuthor, LosesNoVerdictInFourStartsThatHaveForgottenItAndUseEverySlot) {
+  forget_a_verdict();
+  use_every_slot_in(4);
   heal();
   known_bug("old-disk-lifts", [&] { EXPECT_THAT(mesh_.ids(), ElementsAre("lossy:a:b")); });
 }

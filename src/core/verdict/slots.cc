@@ -34,7 +34,8 @@ std::optional<Declaration> merge(std::span<const Declaration> slots, Epoch epoch
 // The lowest is taken first. A verdict that the new one cannot replace would stay beside it, one step nearer to
 // eviction.
 int reluctance_to_use(const Declaration& slot, const Declaration& wanted) {
-  if (!slot.segment.empty() && !slot.is_replaceable) return 2;
+  if (!slot.segment.empty() && !slot.is_replaceable) return 3;
+  if (slot.would_evict) return 2;
   return slot.segment == wanted.segment ? 0 : 1;
 }
 

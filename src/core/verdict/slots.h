@@ -21,7 +21,8 @@ struct Declaration {
   // Of one that is in the ledger:
   std::string key;
   bool is_replaceable = false;  // the next verdict in its slot would end it, and not stand beside it in a new branch
-  bool is_evicted = false;      // by higher branches, so it is no longer obeyed
+  bool would_evict = false;  // the next would begin so high a branch that a verdict which it has forgotten could fall
+  bool is_evicted = false;   // by higher branches, so it is no longer obeyed
 };
 
 // Whether the slot takes a version that counts from `epoch`.
