@@ -262,6 +262,17 @@ TEST_F(AnAccount, AllowsOneOutageForEachOfItsRouters) {
   EXPECT_THAT(verdicts(), ElementsAre("unstable:a:b:c"));
 }
 
+TEST_F(AnAccount, LaysOnlySoManyOutagesToItsOwnPauses) {
+  for (int outage = 0; outage < limits::kOutagesWhileBehind; ++outage) {
+    EXPECT_THAT(verdicts(), IsEmpty());
+    chain_.clock.advance(chain_.clock.now() + 2 * limits::kNoticeablePause);
+    chain_[0].links.measure_load();
+    send(10, 10);
+    fail_a_link();
+  }
+  EXPECT_THAT(verdicts(), ElementsAre("unstable:a:b:c"));
+}
+
 TEST_F(AnAccount, HasItsWholeRationOfOutagesAgainAfterAPardon) {
   for (int outage = 0; outage < 6; ++outage) {
     if (outage == 3) accounts_.forgive(RouterId{kInner});
