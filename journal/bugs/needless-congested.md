@@ -33,3 +33,4 @@ A router now admits only if its counts or its disk show drops. Those of its firs
 An objector gains nothing, as it is an end of the segment. `AnObjectorToOverflowFromBeforeALostDisk.MakesNoIdleRouterCallItselfCongested` now holds, and `AnAccount.IsUnstableIfAnInnerRouterHasForgottenItsOverflow` is for the judge.
 
 **Its cost.** A router may lose its disk just after it has begun to overflow, before it has admitted that, and never overflow again. The segments that lost packets there are then `unstable` for 10 minutes, where the whole router was `congested` for 5.
+`seed-3129008313`, where an overloaded router comes back with an empty disk, has shown that on one of its seeds.
