@@ -122,6 +122,14 @@ TEST_P(AFallenConviction, EndsForGoodWhenItIsLifted) {
   }
 }
 
+// It takes every note that begins with a router's id for an open one.
+TEST_P(AFallenConviction, LeavesNoNoteThatRelease020ReadsOnceItIsLifted) {
+  keeper.keep(ruling({}, {{kConvict, 1}}));
+  keeper.flush();
+  EXPECT_THAT(keeper.disk.at(keeper.ledger.key_of_note({wire::router_id(kConvict), 1, "b"})),
+              testing::ContainsRegex("^[^0-9]"));
+}
+
 TEST_P(AFallenConviction, EndsWithTheRoutersOwnPardon) {
   keeper.keep(pardon(kConvict));
   EXPECT_THAT(lapsed_at(keeper), IsEmpty());

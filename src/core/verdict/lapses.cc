@@ -7,6 +7,7 @@
 namespace tallymesh::verdict {
 namespace {
 
+// It is written first. After the fields, where it is read too, release 0.2.0 would ignore it and see an open note.
 constexpr std::string_view kLiftedWord = "lifted";
 
 std::string name_of_note(const Record::Party& convict) {
@@ -33,18 +34,19 @@ std::optional<Lapses::Note> Lapses::read_note(const std::string& value) {
   Note note;
   uint32_t id = 0;
   std::string next;
-  std::istringstream fields(value);
+  const bool opens_as_lifted = value.starts_with(kLiftedWord);
+  std::istringstream fields(value.substr(opens_as_lifted ? kLiftedWord.size() : 0));
   fields >> id >> note.convict.generation >> note.epoch >> note.liftings >> note.convict.name >> next;
   if (!fields || !wire::is_router_id(id)) return std::nullopt;
   note.convict.id = wire::router_id(id);
-  note.is_lifted = next == kLiftedWord;
+  note.is_lifted = opens_as_lifted || next == kLiftedWord;
   return note;
 }
 
 void Lapses::write(const std::string& key, Note note) {
   const auto& [id, generation, name] = note.convict;
   std::string fields = fmt::format("{} {} {} {} {}", number(id), generation, note.epoch, note.liftings, name);
-  if (note.is_lifted) fields += fmt::format(" {}", kLiftedWord);
+  if (note.is_lifted) fields = fmt::format("{} {}", kLiftedWord, fields);
   note.ticket = store_.store_note(key, with_checksum(fields));
   notes_[key] = std::move(note);
 }
