@@ -26,7 +26,7 @@ for key, parent in {"RuntimeDirectory": "/run", "StateDirectory": "/var/lib", "L
     Path(parent, unit[key]).mkdir(exist_ok=True)
     shutil.chown(Path(parent, unit[key]), unit["User"], unit["Group"])
 
-capabilities = "-all,+" + unit["AmbientCapabilities"].lower().removeprefix("cap_")
+capabilities = "-all" + "".join(",+" + one.removeprefix("cap_") for one in unit["AmbientCapabilities"].lower().split())
 limits = [f"--{kind}={capabilities}" for kind in ("inh-caps", "ambient-caps", "bounding-set")]
 user = ["--reuid", unit["User"], "--regid", unit["Group"], "--clear-groups", "--no-new-privs"]
 log = open("/root/tallyd.log", "a")

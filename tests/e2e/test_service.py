@@ -110,6 +110,19 @@ def test_the_check_passes_in_a_container_whose_root_cannot_become_another_user(i
     assert "is valid" in installed.host.run("setpriv --bounding-set -setuid,-setgid /run/tallyd --check")
 
 
+def test_a_low_port_that_passes_the_check_can_be_had_with_the_rights_of_the_unit(installed: Router) -> None:
+    unit = (ROOT / "packaging/tallyd.service").read_text().splitlines()
+    ambient, bound = ("-all" + "".join(",+" + one[4:].lower() for line in unit if line.startswith(key)
+                                       for one in line.partition("=")[2].split())
+                      for key in ("AmbientCapabilities=", "CapabilityBoundingSet="))
+    assert "is valid" in installed.host.run(f"""sed -i '/^tun:/c metrics: 127.0.0.1:443' /etc/tallymesh/tallyd.yaml
+        {OWN_FOLDER} /run/tallymesh /var/lib/tallymesh /var/log/tallymesh; /run/tallyd --check""")
+    service = installed.host.start("setpriv", "--reuid=tallymesh", "--regid=tallymesh", "--clear-groups",
+                                   f"--inh-caps={ambient}", f"--ambient-caps={ambient}", f"--bounding-set={bound}", "/run/tallyd")
+    eventually(lambda: service.poll() is not None or installed.host.run("ss -Hltn sport = 443"), "it to listen or exit")
+    assert service.poll() is None
+
+
 def systemctl_reload(router: Router) -> str:
     """Runs the unit's own commands."""
     lines = [line.removeprefix("ExecReload=").replace("/usr/bin/tallyd", f"{BIN}/tallyd --config {router.config}")
