@@ -42,7 +42,15 @@ struct IngressAnswer {
   double kept_from = 0;
   bool has_gaps = false;
   std::vector<std::pair<double, double>> gaps;
+  bool has_customer = true;
+  bool is_named_later = false;  // than its counts begin
 
+  // Of all customers.
+  uint64_t dropped_as_egress() const {
+    uint64_t packets = counts.undelivered() + counts.undelivered_of_others();
+    for (const pb::Loss& loss : counts.losses()) packets += loss.cause() == pb::Loss::EGRESS ? loss.lost() : 0;
+    return packets;
+  }
   bool lacks_some(double since) const { return has_gaps || kept_from > since; }
   bool has_news(double since) const {
     return figures.sent > 0 || !counts.losses().empty() || figures.unread > 0 || figures.undelivered > 0 ||
@@ -54,7 +62,7 @@ struct CustomerReport {
   double since = 0;
   double until = 0;
   std::vector<IngressAnswer> ingresses;         // those that have something to say, egresses too
-  std::map<std::string, uint64_t> at_egresses;  // what those that were not heard have told the ingresses
+  std::map<std::string, uint64_t> at_egresses;  // what they have told the ingresses, and have not answered with
   Figures total;
   size_t heard = 0;
 };
@@ -62,6 +70,8 @@ struct CustomerReport {
 IngressAnswer answer_in(const std::string& router, const Json& reply) {
   IngressAnswer answer{.router = router, .kept_from = reply.at("kept_from"), .has_gaps = reply.at("has_gaps")};
   reply.at("gaps").get_to(answer.gaps);
+  answer.has_customer = reply.value("has_customer", true);
+  answer.is_named_later = reply.value("is_named_later", false);
   const auto is_known = [](const pb::Loss& loss) { return pb::Loss::Cause_IsValid(loss.cause()); };
   if (!from_json(reply, answer.counts) || !std::ranges::all_of(answer.counts.losses(), is_known))
     throw ControlError("its answer is malformed");
@@ -86,16 +96,37 @@ Json ask_ingress(Json request, const incident::Contact& router) {
   return reply;
 }
 
+// An egress's own counts take the place of what it has told the ingresses, as far as it still has them.
+void add_what_egresses_told(CustomerReport& report, const std::vector<IngressAnswer>& answers, const Heard& heard) {
+  std::map<std::string, uint64_t> still_counted;
+  for (const IngressAnswer& one : answers)
+    still_counted[one.router] = one.lacks_some(report.since) ? one.dropped_as_egress() : UINT64_MAX;
+  for (const IngressAnswer& ingress : answers) {
+    for (const auto& told : ingress.counts.at_egresses()) {
+      const uint64_t counted = std::min(still_counted[told.egress()], told.packets());
+      still_counted[told.egress()] -= counted;
+      if (counted == told.packets() || std::ranges::count(heard.accounts.set_aside, told.egress()) > 0) continue;
+      report.at_egresses[fmt::format("{} (as {} has heard)", told.egress(), ingress.router)] +=
+          told.packets() - counted;
+      report.total.undelivered += told.packets() - counted;
+    }
+  }
+}
+
 void add_answers(CustomerReport& report, const Heard& heard) {
+  std::vector<IngressAnswer> answers;
+  std::set<std::string> droppers;
   for (const auto& [router, reply] : heard.follow_ups) {
-    IngressAnswer answer = answer_in(router, reply);
+    for (const auto& told : answers.emplace_back(answer_in(router, reply)).counts.at_egresses())
+      droppers.insert(told.egress());
+  }
+  add_what_egresses_told(report, answers, heard);
+  for (IngressAnswer& answer : answers) {
     report.total.add(answer.counts);
-    for (const auto& told : answer.counts.at_egresses()) {
-      if (std::ranges::count(heard.follow_ups, told.egress(), &incident::Answers::Answer::router) > 0 ||
-          std::ranges::count(heard.accounts.set_aside, told.egress()) > 0)
-        continue;
-      report.at_egresses[fmt::format("{} (as {} has heard)", told.egress(), router)] += told.packets();
-      report.total.undelivered += told.packets();
+    if (!answer.has_customer && !droppers.contains(answer.router)) {  // its gaps can hide nothing of this customer's
+      answer.kept_from = 0;
+      answer.has_gaps = false;
+      answer.gaps.clear();
     }
     if (answer.has_news(report.since)) report.ingresses.push_back(std::move(answer));
   }
@@ -166,7 +197,11 @@ void print_sources(const CustomerReport& report) {
   incident::Names with_gaps;
   for (const IngressAnswer& one : report.ingresses) {
     sources.push_back(one.router);
-    if (one.kept_from > report.since) late.push_back(fmt::format("{} before {}", one.router, date_text(one.kept_from)));
+    if (one.kept_from > report.since) {
+      late.push_back(
+          fmt::format("{} before {}{}", one.router, date_text(one.kept_from),
+                      one.is_named_later ? " of the prefixes that it then gave this name (see `other`)" : ""));
+    }
     if (one.has_gaps) with_gaps.push_back(one.router + gaps_text(one));
   }
   print_paragraph("Source", fmt::format("The word of: {1}. Routers heard: {0}.", report.heard,

@@ -54,6 +54,7 @@ struct CountsQuestion {
   double since = 0;
   double until = 0;
   double started = 0;  // this process
+  double named_from = 0;
   pb::CustomerCounts unsaved;
 };
 
@@ -67,20 +68,29 @@ Json answer_from(CustomerFiles& files, const CountsQuestion& question) {
   }
   const bool is_ours = question.is_configured || !sum.sent().empty() || !sum.losses().empty();
   const bool will_be_lost = question.until > question.unsaved.from() && !files.has_room();
-  if (!is_ours) gaps.clear();
   merge_small_losses(sum);
   Json json = to_json(sum);
-  json["kept_from"] = is_ours ? kept_from : 0;
-  json["has_gaps"] = !gaps.empty() || (is_ours && will_be_lost);
+  json["has_customer"] = is_ours;
+  json["kept_from"] = std::max(kept_from, question.named_from);
+  json["is_named_later"] = question.named_from > kept_from;
+  json["has_gaps"] = !gaps.empty() || will_be_lost;
   json["gaps"] = gaps;
   return json;
 }
 
 }  // namespace
 
-CustomerBook::CustomerBook(asio::io_context& io, const std::filesystem::path& state_dir, Source source)
-    : io_(io), source_(std::move(source)), files_(state_dir) {
+CustomerBook::CustomerBook(asio::io_context& io, const std::filesystem::path& state_dir,
+                           const std::vector<Customer>& customers, Source source)
+    : io_(io), source_(std::move(source)), files_(state_dir), names_(files_.names_file(), customers) {
   save_after(kShortestSpan);
+}
+
+// No record has counts from both sides of the change.
+void CustomerBook::configure(const std::vector<Customer>& customers) {
+  if (!names_.differs_from(customers)) return;
+  save(/*even_if_idle=*/true);
+  names_.configure(customers);
 }
 
 void CustomerBook::collect() {
@@ -110,9 +120,9 @@ void CustomerBook::date(pb::CustomerCounts& counts) const {
 }
 
 // What is not written, for whatever reason, is a gap to every reader.
-Duration CustomerBook::save(bool is_last) {
+Duration CustomerBook::save(bool even_if_idle) {
   collect();
-  if (unsaved_.empty() && !is_last && (!disk_ || Steady::now() - saved_at_ < kLongestIdleSpan)) {
+  if (unsaved_.empty() && !even_if_idle && (!disk_ || Steady::now() - saved_at_ < kLongestIdleSpan)) {
     idle_until_ = Steady::now();
     return kShortestSpan;
   }
@@ -122,6 +132,8 @@ Duration CustomerBook::save(bool is_last) {
   saved_at_ = idle_until_ = Steady::now();
   const Duration next =
       std::clamp((counts.sent_size() + counts.losses_size()) * kSpanPerRow, kShortestSpan, kLongestSpan);
+  if (auto names = names_.date(time_of(counts).from))
+    asio::post(disk(), [this, text = std::move(*names)] { files_.set_names(text); });
   if (writes_ >= kMostWritesWaiting) return next;
   ++writes_;
   if (!syncer_) syncer_.emplace(1);
@@ -167,6 +179,7 @@ void CustomerBook::read(const Json& request, std::function<void(Json)> on_read) 
   date(open);
   const double now = open.until();
   question.started = now - seconds_between(started_, Steady::now());
+  question.named_from = names_.since(question.customer, time_of(open).from);
   question.unsaved = std::move(open);
 
   // The asker means so long ago, whichever of the two clocks is wrong.
@@ -183,7 +196,7 @@ void CustomerBook::read(const Json& request, std::function<void(Json)> on_read) 
 }
 
 void CustomerBook::finish() {
-  save(true);
+  save(/*even_if_idle=*/true);
   if (disk_) disk_->join();
   if (syncer_) syncer_->join();
 }

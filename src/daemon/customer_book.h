@@ -8,6 +8,7 @@
 #include "base/types.h"
 #include "daemon/control_server.h"
 #include "daemon/customer_files.h"
+#include "daemon/customer_names.h"
 #include "daemon/customer_sums.h"
 
 namespace tallymesh {
@@ -20,8 +21,11 @@ class CustomerBook {
     std::function<bool(const std::string& customer)> has_customer;
   };
 
-  CustomerBook(asio::io_context& io, const std::filesystem::path& state_dir, Source source);
+  CustomerBook(asio::io_context& io, const std::filesystem::path& state_dir, const std::vector<Customer>& customers,
+               Source source);
 
+  // Before the router counts by these.
+  void configure(const std::vector<Customer>& customers);
   // Neither this nor a question writes anything.
   const CustomerTotals& totals();
   // The `customer` command.
@@ -36,7 +40,7 @@ class CustomerBook {
   // Dates all that has been collected since the last save.
   void date(pb::CustomerCounts& counts) const;
   // Returns how long to gather the next counts.
-  Duration save(bool is_last = false);
+  Duration save(bool even_if_idle = false);
   void save_after(Duration time);
   // On the disk's thread.
   void write(const pb::CustomerCounts& counts);
@@ -53,6 +57,7 @@ class CustomerBook {
   CustomerTotals totals_;
   std::vector<pb::CustomerCounts> unsaved_;
   CustomerFiles files_;
+  CustomerNames names_;
   std::atomic<size_t> writes_ = 0;  // that wait for the disk
   std::atomic<size_t> questions_ = 0;
   std::atomic<bool> is_sync_due_ = false;

@@ -83,6 +83,13 @@ void CustomerFiles::begin_file() {
   file_bytes_ = 0;
 }
 
+void CustomerFiles::write_names() {
+  write_file(names_file(), names_.value_or(""));
+  names_.reset();
+  const std::scoped_lock lock(mutex_);
+  unsynced_.insert({names_file(), folder_});
+}
+
 bool CustomerFiles::has_room() const {
   std::error_code error;
   return fs::space(folder_, error).available >= kRoomForTheLedger && !error;
@@ -91,6 +98,7 @@ bool CustomerFiles::has_room() const {
 bool CustomerFiles::append(const pb::CustomerCounts& counts) try {
   fs::create_directories(folder_);
   if (!has_room()) return false;
+  if (names_) write_names();
   if (file_.empty() || file_bytes_ >= most_bytes_ / kLeastFiles) begin_file();
   const std::string record = record_of(counts);
   std::ofstream out(file_, std::ios::binary | std::ios::app);

@@ -8,6 +8,7 @@
 #include <filesystem>
 #include <map>
 #include <mutex>
+#include <optional>
 #include <set>
 
 #include "daemon/customer_records.h"
@@ -25,6 +26,9 @@ class CustomerFiles {
   bool has_room() const;
   // True once they are written.
   bool append(const pb::CustomerCounts& counts);
+  // The file of customer_names.h. It is written with the next counts, and none are until it has been.
+  std::filesystem::path names_file() const { return folder_ / "customers.names"; }
+  void set_names(std::string text) { names_ = std::move(text); }
   // Of all that has been appended. Only this may run beside another call.
   void sync();
 
@@ -41,11 +45,13 @@ class CustomerFiles {
  private:
   std::vector<std::filesystem::path> oldest_first() const;
   void begin_file();
+  void write_names();
 
   std::filesystem::path folder_;
   uintmax_t most_bytes_;
   std::filesystem::path file_;  // empty if the next counts begin a new one
   uintmax_t file_bytes_ = 0;
+  std::optional<std::string> names_;  // yet to be written
   std::mutex mutex_;
   std::set<std::filesystem::path, std::greater<>> unsynced_;  // under the mutex. The files come before their folder
   // Of the files that have been read, with their sizes then. It spares a question those that it does not touch.

@@ -18,12 +18,17 @@ void CustomerSums::add(const pb::CustomerCounts& counts, std::string_view custom
   span_ = {std::min(from, counts.from()), std::max(until, counts.until())};
   unread_ += counts.unread();
   undelivered_ += counts.undelivered();
+  undelivered_of_others_ += counts.undelivered_of_others();
   for (const auto& one : counts.at_egresses()) at_egresses_[one.egress()] += one.packets();
   for (const pb::CustomerCounts::Sent& sent : counts.sent()) {
     if (customer.empty() || sent.customer() == customer) sent_[sent.customer()] += sent.packets();
   }
   for (const pb::Loss& loss : counts.losses()) {
-    if (customer.empty() || loss.customer() == customer) add(loss, counts.from(), counts.until());
+    if (customer.empty() || loss.customer() == customer) {
+      add(loss, counts.from(), counts.until());
+    } else if (loss.cause() == pb::Loss::EGRESS) {
+      undelivered_of_others_ += loss.lost();
+    }
   }
 }
 
@@ -49,6 +54,7 @@ pb::CustomerCounts CustomerSums::result() const {
   counts.set_until(span_->second);
   counts.set_unread(unread_);
   counts.set_undelivered(undelivered_);
+  counts.set_undelivered_of_others(undelivered_of_others_);
   for (const auto& [egress, packets] : at_egresses_.in_order()) {
     pb::CustomerCounts::Undelivered& one = *counts.add_at_egresses();
     one.set_egress(egress);

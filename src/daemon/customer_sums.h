@@ -23,6 +23,7 @@ class CustomerSums {
   std::optional<std::pair<double, double>> span_;
   uint64_t unread_ = 0;
   uint64_t undelivered_ = 0;
+  uint64_t undelivered_of_others_ = 0;
   HashMap<std::string, uint64_t> at_egresses_;
   HashMap<std::string, uint64_t> sent_;
   HashMap<std::string, pb::Loss> losses_;  // by customer, cause and place

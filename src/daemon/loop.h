@@ -166,7 +166,7 @@ class Daemon::Loop final : private Host {
   std::optional<Store> store_;
   RestoreWatch restores_;
   std::optional<Router> router_;
-  CustomerBook customers_{io_, config_.state_dir, customer_source()};
+  CustomerBook customers_{io_, config_.state_dir, config_.router.customers, customer_source()};
   EdgeDrops edge_drops_;
   std::vector<std::string> unsaved_evidence_;
   uint64_t last_ticket_ = 0;

@@ -89,6 +89,7 @@ std::string Daemon::Loop::refusal_of(const DaemonConfig& next) {
 }
 
 void Daemon::Loop::apply(const DaemonConfig& next) {
+  customers_.configure(next.router.customers);
   router_->reconfigure(for_router(next));
   DaemonConfig old = std::exchange(config_, next);
   config_.tun = std::move(old.tun);  // one that is no longer wanted has lost its routes, and goes with the process

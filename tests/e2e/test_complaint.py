@@ -1,5 +1,6 @@
 """A customer's complaint, as docs/customers.md answers it: the ingress's figures against iperf3's."""
 import json
+import shutil
 import socket
 import subprocess
 from collections.abc import Callable
@@ -178,6 +179,30 @@ def test_an_egress_lays_no_drop_to_its_customer_whose_prefix_covers_the_sender(t
         eventually(lambda: figures(a, "acme")["undelivered"] == 50, "the egress's report")
         told = figures(a, "acme", both)["undelivered"], figures(z, "upstream")["lost"]
         assert told == (50, 0)
+
+
+@pytest.mark.parametrize("named_at_the_egress", [{}, {"bolt": ["10.1.0.1/32"]}], ids=["unnamed", "as-another"])
+def test_what_an_egress_dropped_outlasts_its_disk(tmp_path: Path, named_at_the_egress: dict[str, list[str]]) -> None:
+    with Mesh(tmp_path, {"a-z": 1, "z-n": 1}, dead_time_ms=2000, routes=["10.0.0.0/8", "198.18.2.0/24"]) as mesh:
+        a, z, _ = mesh
+        mesh.entry("a")["settings"] = {"customers": {"acme": [f"{a.address}/32"]}}
+        mesh.entry("z")["settings"] = {"customers": named_at_the_egress, "routes": ["10.0.0.0/8"]}
+        mesh.entry("n")["settings"] = {"routes": ["10.0.0.0/8"]}
+        mesh.entry("z")["prefixes"].append("198.18.2.0/24")
+        mesh.start()
+        with a.host.socket(socket.AF_INET, socket.SOCK_DGRAM) as out:
+            out.bind((a.address, 0))
+            for _ in range(50):
+                out.sendto(b"to a neighbour's end of a wire, which the egress refuses", ("198.18.2.2", 9))
+        both = f"--socket={z.folder / 'control.sock'}"
+        eventually(lambda: figures(a, "acme")["undelivered"] == 50, "the egress's report")
+        assert figures(a, "acme", both)["undelivered"] == (0 if named_at_the_egress else 50)
+        z.kill()
+        shutil.rmtree(z.state)
+        z.start()
+        answer = figures(a, "acme", both)
+        assert answer["undelivered"] == 50
+        assert [one["kept_from"] > answer["since"] for one in answer["ingresses"] if one["router"] == "z"] == [True]
 
 
 @pytest.mark.parametrize("prefix, named", [("203.0.113.0/25", 50), ("203.0.0.0/8", 0)])

@@ -175,3 +175,27 @@ def test_a_name_that_is_not_utf8_is_refused_with_its_line_and_a_comment_is_not(p
     status, said = check(clean.replace(b"acme", "müller".encode("latin-1")))
     assert status == 2 and f"tallyd.yaml:{line}" in said and "UTF-8" in said
     assert check(clean.replace(b"acme", "müller".encode()) + "\n# Büro\n".encode("latin-1"))[0] == 0
+
+
+@pytest.mark.parametrize("by", ["reload", "restart"])
+@pytest.mark.parametrize("before", [{}, {"acme": ["10.1.9.0/24"]}], ids=["new_name", "new_prefix"])
+def test_a_customer_has_counts_only_from_when_its_prefixes_were_named(pair: Mesh, before: dict[str, list[str]], by: str) -> None:
+    a, z = pair
+    pair.entry("a")["settings"] = {"customers": before | {"old": ["10.1.8.0/24"]}}
+    pair.start()
+    send_as_acme(a, z, 100)
+    eventually(lambda: figures(a, "other")["sent"] >= 100, "the packets to be counted")
+    sent_by = time.time()
+    pair.entry("a")["settings"]["customers"] |= {"acme": [*before.get("acme", []), *ACME["acme"]]}
+    pair.keygen()
+    if by == "reload":
+        assert a.ask("reload") == {}
+    else:
+        stop(a)
+        a.start()
+    named_from = a.ask("customer", name="acme")["kept_from"]
+    assert named_from > sent_by and "gave this name" in " ".join(explain(a, "acme").split())
+    stop(a)
+    a.start()
+    assert a.ask("customer", name="acme")["kept_from"] == pytest.approx(named_from, abs=1)
+    assert a.ask("customer", name="old")["kept_from"] < sent_by
