@@ -109,7 +109,9 @@ std::optional<Orders::Refusal> Orders::submit(const pb::Signed& envelope) {
 void Orders::on_message(RouterId from, const pb::Signed& envelope) {
   auto order = read(envelope);
   if (!order) return counters_.count(Reject::kMalformed);
-  const auto refusal = take(std::move(*order), from);
+  const auto refusal = take(*order, from);
+  // The neighbour may already have the operator.pub that disowns the later one, and it sends this only once.
+  if (refusal == Refusal::kReplaced && is_signed(*order)) shelve(*order);
   if (refusal) counters_.count(refusal == Refusal::kBadSignature ? Reject::kBadSignature : Reject::kOutOfWindow);
 }
 
