@@ -12,4 +12,4 @@
 
 **Test.** `test_a_disowned_f_ends_though_the_router_that_had_it_is_off` in `test_disowning.py`.
 
-**Cost.** Each router lowers `f` at its own restart. Until the last has restarted they judge by different figures, and so [may seal different sets](disowned-f-splits-seals.md). A rise that an earlier release stored has no certificate, and lasts as before.
+**Cost.** Each router lowers `f` at its own restart. Until the last has restarted they judge by different figures, so those that have not [seal nothing](disowned-f-splits-seals.md). A rise that an earlier release stored has no certificate, and lasts as before.

@@ -1,10 +1,12 @@
 """What a thief's signature has done to a router's store is undone with it."""
 import json
+import re
+import shlex
 import shutil
+import subprocess
 from pathlib import Path
 
-from known_bug import known_bug
-from labs import rows, tally, wait_until
+from labs import ROOT, rows, tally, wait_until
 from plain_mesh import ask
 from small_mesh import NAMES, SmallMesh, mesh  # noqa: F401 (a fixture)
 from test_lapsed import await_lapsed, convict_y, pardon_x_without_knowing_of_y
@@ -124,11 +126,13 @@ def test_neighbours_seal_alike_while_only_one_is_rid_of_a_disowned_f(mesh: Small
     hand_out(mesh)
     restart(mesh, "d")
     mesh.await_blame("convicted:y", at="d")
-    since = mesh.status("d")["mesh_time"] + 8
+    since = mesh.status("d")["mesh_time"]
+    wait_until(lambda: len(seals("d")) > 3)
+    for name in sorted(mesh.processes.keys() - {"d"}):
+        restart(mesh, name)
     wait_until(lambda: seals("c").keys() & seals("d").keys())
-    epoch = max(seals("c").keys() & seals("d").keys())
-    with known_bug("disowned-f-splits-seals"):
-        assert seals("c")[epoch] == seals("d")[epoch]
+    of_c, of_d = seals("c"), seals("d")
+    assert [epoch for epoch in of_c.keys() & of_d.keys() if of_c[epoch] != of_d[epoch]] == []
 
 
 def raise_f_by_a_certificate_that_is_then_replaced(mesh: SmallMesh) -> None:
@@ -172,3 +176,32 @@ def test_an_order_is_back_when_those_that_replaced_it_are_disowned_unless_it_was
         mesh.kill(name)
     mesh.start("b")
     wait_until(lambda: avoided(mesh, "b") == {"d"})
+
+
+def test_an_order_that_is_back_reaches_a_router_that_never_had_it_and_is_reloaded_last(mesh: SmallMesh) -> None:
+    mesh.kill("e")
+    tally("avoid", "d", *mesh.sockets("y"))
+    tally("avoid", "d", "--undo", "--keys", other_copy(mesh), *mesh.sockets("y"))
+    mesh.start("e")
+    await_running(mesh, "e")
+    wait_until(lambda: ask(mesh.socket("e"), "signed")["orders"])
+    assert rotate(mesh, "--disown", at="abce").returncode == 0
+    for name in "ye":
+        shutil.copy(mesh.keys / "operator.pub", mesh.folder / name)
+    assert ask(mesh.socket("y"), "reload") == {}
+    wait_until(lambda: mesh.status("e")["counters"]["rejects"].get("out_of_window"))
+    assert ask(mesh.socket("e"), "reload") == {}
+    wait_until(lambda: avoided(mesh, "e") == {"d"})
+
+
+def test_the_guides_way_back_leaves_only_what_release_020_reads_and_no_disowned_order(mesh: SmallMesh) -> None:
+    tally("avoid", "d", "--keys", other_copy(mesh), *mesh.sockets("a"))
+    assert rotate(mesh, "--disown").returncode == 0
+    hand_out(mesh)
+    file = mesh.folder / "a/operator.pub"
+    for command in re.findall(r"`(sed .*?) /etc/tallymesh/operator.pub`", (ROOT / "docs/upgrading.md").read_text()):
+        subprocess.run([*shlex.split(command), file], check=True)
+    assert {line.split()[0] for line in file.read_text().splitlines()[1:]} == {"retired", "kept"}
+    restart(mesh, "a")
+    await_running(mesh, "a")
+    assert avoided(mesh, "a") == set()

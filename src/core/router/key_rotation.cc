@@ -141,12 +141,13 @@ void KeyRotation::tell_of_left_out(const Orders& orders) {
   tell_of_left_out(things);
 }
 
-void KeyRotation::tell_what_is_amiss(const wire::OperatorKey& key) {
+void KeyRotation::find_what_is_amiss(const wire::OperatorKey& key) {
   std::set<std::string> left_out = left_out_by(key, ledger_);
   std::set<std::string> forged;
   for (const auto& [name, record] : ledger_.records()) {
     if (rests_on_disowned(record.message, key)) forged.insert(record.id());
   }
+  bool judges_by_a_forgery = !forged.empty();
   // When the key changes, nothing in the map can be the new one's. So no signature need be checked.
   const bool is_rotated = key.current() != self_.operator_key.current();
   for (size_t id = 0; id < topology_.size(); ++id) {
@@ -164,10 +165,12 @@ void KeyRotation::tell_what_is_amiss(const wire::OperatorKey& key) {
     const std::string rise = fmt::format("the rise of max_compromised from {}", before);
     if (key.disowned().contains(wire::signature_id(source))) {
       forged.insert(rise);
+      judges_by_a_forgery = true;
     } else if (!key.has_signed(source, *pb::Certificate::descriptor())) {
       left_out.insert(rise);
     }
   }
+  ledger_.set_rests_on_a_forgery(judges_by_a_forgery);
   tell_of_left_out(left_out);
   if (!forged.empty())
     journal_.note("alarm",
@@ -178,7 +181,7 @@ std::set<RouterId> KeyRotation::follow(const wire::OperatorKey& key) {
   wire::OperatorKey& own = self_.operator_key;
   const bool is_wider = key.current() != own.current() || !std::ranges::includes(own.kept(), key.kept());
   if (!key.retired().empty()) {
-    tell_what_is_amiss(key);
+    find_what_is_amiss(key);
     own = keeping_held(key, ledger_).keeping(own.kept()).disowning(key.disowned());
     const std::string bytes = stored_form_of(key);
     const crypto::Digest digest = crypto::sha256(as_bytes(bytes));

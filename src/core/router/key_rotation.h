@@ -41,7 +41,7 @@ class KeyRotation {
   void open(RouterId neighbor) { disbelieved_.erase(neighbor); }
 
  private:
-  void tell_what_is_amiss(const wire::OperatorKey& key);
+  void find_what_is_amiss(const wire::OperatorKey& key);
   void tell_of_left_out(const std::set<std::string>& things);
 
   wire::Self& self_;
