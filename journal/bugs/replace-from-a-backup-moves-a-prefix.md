@@ -1,7 +1,7 @@
 # replace-from-a-backup-moves-a-prefix: a key that is replaced from a backup gets the backup's terms
 
-**State:** not reached.
-**Known issue:** `tally keygen --replace` from a backup, into which the routers' files have not been copied, certifies that router's old links and prefixes again, so it can take the packets of a prefix's present owner.
+**State:** partly fixed; the rest was not reached.
+**Known issue:** `tally keygen --replace` from a backup, into which the routers' files have not been copied, certifies that router's old links and prefixes again. If the pardon is handed over without that folder, or after the new files, the router can take the packets of a prefix's present owner.
 
 **Found by.** The author of the fix for [pardon-from-a-backup-moves-a-prefix](pardon-from-a-backup-moves-a-prefix.md). A second reader showed it on real routers.
 
@@ -9,6 +9,10 @@
 
 **Cause.** `keygen` asks no router. A pardon does not hold the terms, and by the time it is handed over the folder's certificate is the latest.
 
-**What is left.** `tally pardon --file` could compare terms where the folder is at hand. It would have to tell old terms from new ones that are not yet handed out, so the folder would have to note the serial that it replaced. That was only weighed.
+**Fix.** `tally pardon --file` compares the routers' certificates with the folder's, as `tally pardon NAME` does. For the router whose key is replaced, serials show nothing. But the folder's notes do: a certificate that they lack, and that has other terms, is one that the folder has never seen. `keygen --replace` now prints that command, as the first step.
 
-**Test.** `test_a_key_that_is_replaced_from_a_backup_brings_no_old_terms_back` in `test_stale_folder.py` is expected to fail.
+**Test.** `test_a_key_that_is_replaced_from_a_backup_brings_no_old_terms_back`, and the two after it, in `test_stale_folder.py`.
+
+**Cost.** One more question to each router.
+
+**What is left.** Without the folder there is nothing to compare, and a folder of 0.1.0 has no whole notes. A pardon could carry the serial that it replaces, but a second `--replace` from the same backup would then pass. The certificate itself would have to say when its terms last changed. `test_a_pardon_from_a_backup_is_refused_also_where_the_folder_is_not_at_hand` is expected to fail.

@@ -81,17 +81,40 @@ void require_word_on_convictions(const KeyOptions& options) {
                  "--no-convictions if there is none");
 }
 
-// Of more than f routers, one is correct, and hides nothing.
-size_t routers_to_ask(const KeyFolder& folder) {
-  const pb::Certificate* newest = folder.newest();
-  return newest ? std::min<size_t>(folder.members().size(), newest->max_compromised() + 1) : 0;
+// What a rotation needs to know of the mesh. The folder may have lost some certificates, or all.
+struct KnownMesh {
+  size_t size = 0;
+  size_t needed = 0;  // of more than f routers, one is correct, and hides nothing
+};
+
+KnownMesh known_mesh(const KeyFolder& folder) {
+  KnownMesh mesh{.size = folder.members().size()};
+  size_t f = folder.newest() ? folder.newest()->max_compromised() : 0;
+  for (const pb::Certificate* certificate : folder.with_unknown_neighbors()) {
+    mesh.size = std::max<size_t>({mesh.size, certificate->mesh_size(), certificate->links().size() + size_t{1}});
+    f = std::max<size_t>(f, certificate->max_compromised());
+  }
+  mesh.needed = std::min(mesh.size, f + 1);
+  return mesh;
+}
+
+// Only a certificate says how many routers must be asked. Offline, only whole notes can say that there is none.
+void require_certificates(const KeyOptions& options) {
+  const KeyFolder folder = KeyFolder::without_secret(options.folder);
+  if (!folder.issued().empty() || (options.is_offline && KeyFolder::has_whole_notes(options.folder))) return;
+  throw BadInput(
+      options.folder,
+      "this folder has no certificate, so a rotation cannot tell what it must keep, or how many routers to "
+      "ask; copy a router's router.cert to routers/NAME here, and give a --socket for each of f + 1 routers. "
+      "If this key has never signed anything, add --offline");
 }
 
 HeldSignatures held_by_enough_routers(const KeyOptions& options, const Target& target) {
-  const auto [key, needed, members, retirements] = [&] {  // the folder is not locked while routers are asked
+  const auto [key, mesh, retirements] = [&] {  // the folder is not locked while routers are asked
     const KeyFolder folder = KeyFolder::without_secret(options.folder);
-    return std::tuple(folder.key(), routers_to_ask(folder), folder.members().size(), folder.retirements());
+    return std::tuple(folder.key(), known_mesh(folder), folder.retirements());
   }();
+  const auto [members, needed] = mesh;
   HeldSignatures held;
   if (has_routers(target))
     held = ask_for_signatures(target, options.folder, key, options.despite_partition ? 0 : needed, retirements);
@@ -133,6 +156,7 @@ ListChange change_lists(const KeyOptions& options, HeldSignatures held,
 
 void rotate_key(const KeyOptions& options, const Target& target) {
   if (options.is_offline) require_word_on_convictions(options);
+  require_certificates(options);
   std::optional<bool> wants_passphrase;
   if (options.has_passphrase || options.has_no_passphrase) wants_passphrase = options.has_passphrase;
   const ListChange change = change_lists(

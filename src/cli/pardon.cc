@@ -272,6 +272,15 @@ void rule_on_convictions(const PardonRequest& request, const Target& target) {
   hand_over_ruling(sign_ruling(keys, ruling_in(request, keys, gather(inquiry))), inquiry.mesh());
 }
 
+// `tally keygen --replace` has copied the folder's terms into the certificate that goes with this pardon.
+void require_present_terms(const pb::Pardon& pardon, const fs::path& keys, const incident::Mesh& mesh) {
+  if (keys.empty() || !fs::exists(keys / "routers" / pardon.name() / "router.cert") ||
+      generation_in(keys, pardon.name()) != pardon.generation())
+    return;
+  const std::vector<pb::Signed> held = certificates_held_by(mesh);
+  KeyFolder::without_secret(keys).require_no_later_terms(held, pardon.name());
+}
+
 // Whoever signed it asked no router, and the mesh may have convicted others since.
 void hand_over(const PardonRequest& request, const Target& target) {
   const pb::Signed pardon = read_signed(request.file);
@@ -283,6 +292,7 @@ void hand_over(const PardonRequest& request, const Target& target) {
   incident::Inquiry inquiry(mesh);
   const incident::Accounts& accounts = gather_afresh(inquiry, request, request.despite_partition);
   const verdict::Records shown = incident::pardons_shown_by(mesh, accounts.scrutiny->key);
+  require_present_terms(*terms, request.keys, mesh);
   incident::Names given_up = request.lift;
   for (const Story& story : at_stake(terms->name(), request, mesh, accounts, shown)) {
     const auto proof = mesh.evidence(story.id, accounts);

@@ -214,6 +214,16 @@ std::vector<const pb::Certificate*> KeyFolder::members() const {
   return all;
 }
 
+std::vector<const pb::Certificate*> KeyFolder::with_unknown_neighbors() const {
+  const auto is_unknown = [&](const pb::Certificate::Link& link) { return !issued_.contains(link.name()); };
+  std::vector<const pb::Certificate*> all;
+  for (const auto& [name, certificate] : issued_) {
+    if (certificate.generation() >= pardoned(name) && std::ranges::any_of(certificate.links(), is_unknown))
+      all.push_back(&certificate);
+  }
+  return all;
+}
+
 const pb::Certificate* KeyFolder::newest() const {
   const auto all = members();
   return all.empty() ? nullptr : std::ranges::max(all, {}, &pb::Certificate::serial);
@@ -235,18 +245,27 @@ wire::SignatureIds KeyFolder::retirements() const {
 }
 
 // Only each router's latest counts: evidence may hold one with terms that have been taken back since.
-void KeyFolder::require_no_later_terms(const std::vector<pb::Signed>& held) const {
-  std::map<std::string, pb::Certificate> latest;
+void KeyFolder::require_no_later_terms(const std::vector<pb::Signed>& held, const std::string& rekeyed) const {
+  std::map<std::string, std::pair<pb::Certificate, crypto::Digest>> latest;
   for (const pb::Signed& envelope : held) {
     const auto theirs = wire::peek<pb::Certificate>(envelope);
-    if (!theirs || !issued_.contains(theirs->name())) continue;
-    pb::Certificate& known = latest.try_emplace(theirs->name(), issued_.at(theirs->name())).first->second;
-    if (theirs->id() == known.id() && theirs->serial() > known.serial() &&
+    if (!theirs || !issued_.contains(theirs->name()) || theirs->id() != issued_.at(theirs->name()).id()) continue;
+    const auto known = latest.find(theirs->name());
+    if ((known == latest.end() || theirs->serial() > known->second.first.serial()) &&
+        (theirs->name() == rekeyed || theirs->serial() > issued_.at(theirs->name()).serial()) &&
         key_.has_signed(envelope, *pb::Certificate::descriptor()))
-      known = *theirs;
+      latest[theirs->name()] = {*theirs, wire::signature_id(envelope)};
   }
-  for (const auto& [name, theirs] : latest) {
+  for (auto& [name, entry] : latest) {
+    auto& [theirs, id] = entry;
     const pb::Certificate& own = issued_.at(name);
+    if (theirs.serial() <= own.serial()) {
+      if (!has_whole_notes(path()) || noted().contains(id) || copied().contains(id) || key_.kept().contains(id))
+        continue;
+      theirs.set_key(own.key());
+      theirs.set_exchange_key(own.exchange_key());
+      theirs.set_generation(own.generation());
+    }
     if (has_left(own) || terms_in(theirs) == terms_in(own)) continue;
     throw BadInput(path(), fmt::format("this folder is older than the certificate of {} that the routers hold, and "
                                        "could certify old links and prefixes again; use the latest folder, or copy in "

@@ -56,7 +56,9 @@ class KeyFolder {
   bool has_left(const pb::Certificate& router) const;
   // Those that have neither left nor been retired.
   std::vector<const pb::Certificate*> members() const;
-  // The latest of theirs, which has the mesh's present k and f. Null if there is none.
+  // Those that are not retired, and have a link to a router whose certificate the folder lacks.
+  std::vector<const pb::Certificate*> with_unknown_neighbors() const;
+  // The latest of the members', which has the mesh's present k and f. Null if there is none.
   const pb::Certificate* newest() const;
   // The pardons that it has signed for routers to which it gave no new key.
   wire::SignatureIds retirements() const;
@@ -69,7 +71,8 @@ class KeyFolder {
   void require_own_home(const std::string& router) const;
 
   // A folder cannot know that it is a backup, but later terms in the certificates that routers hold show it.
-  void require_no_later_terms(const std::vector<pb::Signed>& held) const;
+  // `rekeyed` is a router whose terms it has just copied under a new serial, so that only the notes can show that.
+  void require_no_later_terms(const std::vector<pb::Signed>& held, const std::string& rekeyed = {}) const;
 
   // The router that had this key, if a pardon has revoked it. With the signer, it also finds a key that `certified`
   // lacks.

@@ -2,7 +2,9 @@
 import json
 import shutil
 import subprocess
+from pathlib import Path
 
+import pytest
 from key_folders import certificate_in
 from known_bug import known_bug
 from labs import BIN, tally, wait_until
@@ -57,9 +59,65 @@ def test_a_key_that_is_replaced_from_a_backup_brings_no_old_terms_back(mesh: Sma
     certify_another_cost(mesh, other_copy(mesh))
     tally("keygen", "--replace", "d", "--out", mesh.keys)
     done = tally("pardon", "--file", mesh.keys / "pardons/d-2.pardon", *mesh.sockets(*"abc"), check=False)
-    costs = [link.cost for link in certificate_in(mesh.keys / "routers/d").links]
+    assert done.returncode == 2 and "older than the certificate" in done.stderr
+    tally("keygen", mesh.folder / "costly.yaml", "--out", mesh.keys)
+    tally("pardon", "--file", mesh.keys / "pardons/d-2.pardon", *mesh.sockets(*"abc"))
+    assert 7 in [link.cost for link in certificate_in(mesh.keys / "routers/d").links]
+
+
+def give_d_a_prefix(mesh: SmallMesh, keys: Path) -> None:
+    plan = json.loads((mesh.folder / "mesh.yaml").read_text())
+    plan["routers"][NAMES.index("d")]["prefixes"] = ["10.4.0.0/16"]
+    (mesh.folder / "later.yaml").write_text(json.dumps(plan))
+    tally("keygen", mesh.folder / "later.yaml", "--out", keys)
+
+
+def replace_d_after_only_its_own_terms_have_changed(mesh: SmallMesh) -> Path:
+    lost = other_copy(mesh)
+    give_d_a_prefix(mesh, lost)
+    shutil.copy(lost / "routers/d/router.cert", mesh.folder / "d")
+    restart(mesh, "d")
+    wait_until(lambda: (mesh.folder / "d/router.cert").read_bytes().hex() in ask(mesh.socket("c"), "signed")["certificates"])
+    for _ in range(2):
+        tally("keygen", "--replace", "d", "--out", mesh.keys)
+    return Path(mesh.keys / "pardons/d-3.pardon")
+
+
+def test_a_backup_is_known_by_a_certificate_that_it_has_never_seen_however_late_its_own_is(mesh: SmallMesh) -> None:
+    pardon = replace_d_after_only_its_own_terms_have_changed(mesh)
+    assert "older than the certificate of d" in tally("pardon", "--file", pardon, *mesh.sockets(*"abc"), check=False).stderr
+
+
+def test_terms_that_are_yet_to_be_handed_out_do_not_make_a_folder_a_backup(mesh: SmallMesh) -> None:
+    give_d_a_prefix(mesh, mesh.keys)
+    tally("keygen", "--replace", "d", "--out", mesh.keys)
+    assert "d is pardoned" in tally("pardon", "--file", mesh.keys / "pardons/d-2.pardon", *mesh.sockets(*"abc")).stdout
+
+
+def test_a_pardon_from_a_backup_is_refused_also_where_the_folder_is_not_at_hand(mesh: SmallMesh) -> None:
+    pardon = replace_d_after_only_its_own_terms_have_changed(mesh)
+    done = tally("pardon", "--file", pardon, "--keys", mesh.folder / "a", *mesh.sockets(*"abc"), check=False)
+    assert "d is pardoned" in done.stdout or "older than the certificate" in done.stderr
     with known_bug("replace-from-a-backup-moves-a-prefix"):
-        assert "older than the certificate" in done.stderr or 7 in costs
+        assert done.returncode == 2
+
+
+@pytest.mark.parametrize("left", ["", "a", "ab"])
+def test_a_folder_that_has_lost_certificates_asks_as_many_routers_before_a_rotation(mesh: SmallMesh, left: str) -> None:
+    shutil.rmtree(mesh.keys)
+    for name in left:
+        (mesh.keys / "routers" / name).mkdir(parents=True)
+        shutil.copy(mesh.folder / name / "router.cert", mesh.keys / "routers" / name)
+    mesh.keys.mkdir(exist_ok=True)
+    shutil.copy(mesh.folder / "a/operator.pub", mesh.keys)
+    for asked in ("", "ab"):
+        refusal = rotate(mesh, "--no-passphrase", at=asked)
+        assert refusal.returncode == 2 and ("asks 3 running routers" if left else "no certificate") in refusal.stderr
+    if not left:
+        assert "no certificate" in rotate(mesh, "--no-passphrase", "--offline", "--no-convictions", at="").stderr
+        return
+    adopt_all(mesh, "--no-passphrase")
+    hand_out(mesh)
 
 
 def test_a_removed_router_does_not_keep_f_high(mesh: SmallMesh) -> None:
