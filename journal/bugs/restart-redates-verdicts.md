@@ -1,7 +1,7 @@
 # restart-redates-verdicts: a restart moves the dates of verdicts
 
-**State:** partly fixed; the rest was not reached.
-**Known issue:** A verdict's date moves to its epoch, some seconds off, if the routers asked lose power just after it, restart after a full disk refused that date, or have more than 1,024 such events to keep.
+**State:** partly fixed; the rest was tried and failed.
+**Known issue:** A verdict's date moves by the time that the disk took to store it, if the routers asked lose power just after it, restart after a full disk refused its event, or have more than 1,024 such events to keep.
 
 **How it showed.** A tester restarted a lab's routers, and compared the page before and after.
 
@@ -13,4 +13,6 @@
 
 **Cost.** One append for each such event, without a sync.
 
-**What is left.** A date that is not in that file falls back to the verdict's epoch. The last test in `tests/e2e/test_verdict_dates.py` empties the file, as a loss of power may. Only a date that is stored with the verdict itself would end this.
+**A second fix.** A date that was not in that file still fell back to the epoch. Now the ledger stores with each record, in the same write, the time at which it took it. A router's status gives that as `taken_at` for a verdict whose event it lacks, and `story_of` prefers it to the epoch. It costs 10 bytes for each record. Given for every verdict, it would make each router's list differ from all others', and a NOC fetches only lists that it has not seen.
+
+**What is left.** The stored time is from before the write, and the event from after it, as nothing is excluded before it is durable. So no write can hold the event's own time. Dating every verdict by the stored time would hide a slow disk from `spread`, and has the cost for the NOC. A record of an earlier release, and one that came as the router caught up, still has only its epoch. The last test in `tests/e2e/test_verdict_dates.py` empties the file, as a loss of power may. It requires a date between the accusation and the event, and is expected to fail on the very same date.

@@ -50,6 +50,7 @@ std::function<Json()> gather_status(const CommandTarget& target, const Json& req
   std::optional<std::set<std::string>> known;
   if (request.contains("known")) request.at("known").get_to(known.emplace());
   pb::Status status = target.router.status(detail);
+  target.events.clear_known_dates(status);
   const bool has_map = request.value("map", true);
   return [status = std::move(status), has_map, process = target.process(), known = std::move(known)]() mutable {
     if (!has_map) status.clear_routers();

@@ -78,6 +78,13 @@ void VerdictEvents::write_what_waits() try {
   lines_to_spare_ = 0;
 }
 
+std::set<std::string_view> VerdictEvents::in_force() const {
+  std::set<std::string_view> ids;
+  for (const Entry& entry : kept_)
+    entry.event.event() == "excluded" ? void(ids.insert(entry.event.id())) : void(ids.erase(entry.event.id()));
+  return ids;
+}
+
 Json VerdictEvents::up_to(uint64_t number) const {
   Json events = Json::array();
   for (const Entry& entry : kept_) {

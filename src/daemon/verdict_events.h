@@ -6,6 +6,7 @@
 #include <asio/thread_pool.hpp>
 #include <deque>
 #include <mutex>
+#include <set>
 
 #include "operator/json.h"
 
@@ -24,6 +25,8 @@ class VerdictEvents {
   void flush();
   // With those of earlier boots, oldest first.
   Json up_to(uint64_t number) const;
+  // The ids of the verdicts whose beginning it has, and not their end.
+  std::set<std::string_view> in_force() const;
 
  private:
   struct Entry {

@@ -2,6 +2,7 @@
 import contextlib
 import json
 import os
+import time
 from pathlib import Path
 
 import pytest
@@ -50,6 +51,7 @@ def test_a_verdict_keeps_its_date_if_all_hosts_lose_what_they_had_not_synced(mes
         wait_until(is_held_by_all)
         return dates[0]
 
+    planted = time.time()
     mesh.plant("x", ahead_s=0)  # so that its epoch is over before any router has it
     before = date()
     for name in "abcd":
@@ -59,5 +61,6 @@ def test_a_verdict_keeps_its_date_if_all_hosts_lose_what_they_had_not_synced(mes
             os.truncate(dates_of(mesh, name), 0)
         mesh.start(name)
     after = date()
+    assert planted < after <= before + 0.1  # and its epoch is before both
     with known_bug("restart-redates-verdicts"):
         assert after == pytest.approx(before, abs=1e-6)

@@ -66,7 +66,7 @@ struct Reports {
   uint32_t remaining_by_its_ends_s = 0;  // its author is one of those, and alone knows if it has been prolonged
   std::vector<double> began;
   std::vector<double> ended;
-  std::vector<double> epochs;  // of those that hold it, and no longer remember since when
+  std::vector<double> stored_dates;  // of those that hold it, and have lost its event
 };
 
 template <typename Cause>
@@ -90,7 +90,8 @@ void add_reports(std::map<Incident, Reports>& all, const Account& account,
     Reports& reports = all[incident];
     reports.held.push_back(version_of(account, exclusion));
     const bool is_of_other_keys = !incident.second.empty() && keys_in(exclusion) != incident.second;
-    if (!holdings.contains(incident) && !is_of_other_keys) reports.epochs.push_back(exclusion.epoch());
+    if (!holdings.contains(incident) && !is_of_other_keys)
+      reports.stored_dates.push_back(exclusion.taken_at() > 0 ? exclusion.taken_at() : exclusion.epoch());
     if (!exclusion.has_remaining_s()) continue;
     reports.remaining_s.push_back(exclusion.remaining_s());
     if (std::ranges::count(exclusion.routers(), account.name) > 0)
@@ -113,7 +114,8 @@ std::vector<uint32_t> ids_of(const Names& routers, std::vector<Reports::Version>
   return commonest(versions, &Reports::Version::ids).ids;
 }
 
-// What routers hold now overrules what their events suggest. A verdict older than their events is dated by its epoch.
+// What routers hold now overrules what their events suggest. A verdict older than their events is dated by their
+// ledgers.
 Story story_of(const std::string& id, Reports reports, size_t liars) {
   const std::vector<Reports::Version>& versions = reports.held.empty() ? reports.remembered : reports.held;
   const Reports::Version& usual = commonest(versions, &Reports::Version::detail);
@@ -130,7 +132,7 @@ Story story_of(const std::string& id, Reports reports, size_t liars) {
     std::ranges::sort(times);
     story.remaining_s = std::max(times[times.size() / 2], reports.remaining_by_its_ends_s);
   }
-  if (reports.began.size() <= 2 * liars) std::ranges::copy(reports.epochs, std::back_inserter(reports.began));
+  if (reports.began.size() <= 2 * liars) std::ranges::copy(reports.stored_dates, std::back_inserter(reports.began));
   std::tie(story.from, story.spread) = range_of(reports.began, liars);
   if (const auto all = range_of(reports.began, 0);
       reports.began.size() <= 2 * liars && std::max(story.from - all.first, all.second - story.spread) > kDatesAgree)

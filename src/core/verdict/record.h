@@ -52,6 +52,7 @@ struct Record {
   std::vector<Party> parties;      // in path order, a declaration's author first; for a pardon, with the new generation
   std::optional<Verdict> verdict;  // none for a pardon or a free slot
   Epoch epoch = 0;
+  double taken_at = 0;  // by this router: see pb::Exclusion
   std::string detail;
   bool was_cut_off = false;             // as in pb::Declaration
   uint32_t spared = 0;                  // likewise
