@@ -1,4 +1,5 @@
 // What the operator has drained at this router: itself, or some of its links. A drain that is to last is kept on disk.
+// It is also advertised, and neighbours hand that back, so it outlasts a disk that is lost or put back.
 #pragma once
 
 #include "routing/flooding.h"
@@ -8,10 +9,13 @@ namespace tallymesh {
 
 class Drains {
  public:
-  Drains(const link::Links& links, routing::Flooding& flooding, verdict::Ledger& ledger)
-      : links_(links), flooding_(flooding), ledger_(ledger) {}
+  Drains(const wire::Self& self, const Clock& clock, const link::Links& links, routing::Flooding& flooding,
+         verdict::Ledger& ledger)
+      : self_(self), clock_(clock), links_(links), flooding_(flooding), ledger_(ledger) {}
 
   void load(const std::map<std::string, std::string>& stored);
+  // An advertisement of this router's own, from a neighbour. It counts if it is later than the disk.
+  void recall(const pb::Signed& advertisement);
   // One that lasts goes on doing so until it is undone: a script that drains before a restart must not end it.
   void set_router(bool is_drained, bool lasts);
   // False if too many are drained already.
@@ -21,13 +25,18 @@ class Drains {
   static constexpr size_t kMostLinks = 32;  // they must fit into an advertisement
 
  private:
+  void take(bool does_router_last, const google::protobuf::RepeatedField<uint32_t>& neighbors, uint64_t version);
+  void save_change();
   void save();
 
+  const wire::Self& self_;
+  const Clock& clock_;
   const link::Links& links_;
   routing::Flooding& flooding_;
   verdict::Ledger& ledger_;
   bool does_router_last_ = false;
   std::set<RouterId> neighbors_;
+  uint64_t version_ = 0;  // 0 if nothing was ever kept
 };
 
 }  // namespace tallymesh
