@@ -80,8 +80,11 @@ void VerdictEvents::write_what_waits() try {
 
 std::set<std::string_view> VerdictEvents::in_force() const {
   std::set<std::string_view> ids;
-  for (const Entry& entry : kept_)
-    entry.event.event() == "excluded" ? void(ids.insert(entry.event.id())) : void(ids.erase(entry.event.id()));
+  for (const Entry& entry : kept_) {
+    if (entry.event.event() == "readmitted") ids.erase(entry.event.id());
+    if (entry.event.event() == "excluded" && entry.event.epoch() == 0)
+      ids.insert(entry.event.id());  // else found later
+  }
   return ids;
 }
 

@@ -16,13 +16,25 @@ struct Holding {
   std::optional<double> until;
 };
 
+// Of the verdicts in force whose first events the router has lost.
+std::map<Incident, double> dates_in_the_ledger_of(const Account& account) {
+  std::map<Incident, double> dates;
+  if (!account.status) return dates;
+  for (const pb::Exclusion& one : account.status->exclusions()) {
+    if (one.taken_at() > 0) dates[{one.id(), keys_in(one)}] = one.taken_at();
+  }
+  return dates;
+}
+
 std::map<Incident, Holding> holdings_of(const Account& account) {
+  const std::map<Incident, double> taken = dates_in_the_ledger_of(account);
   std::map<Incident, Holding> holdings;
   for (const auto& [t, event] : account.events) {
     const Incident incident(event.id(), keys_in(event));
     const auto held = holdings.find(incident);
     const bool holds = held != holdings.end() && !held->second.until;
-    const double from = event.epoch() > 0 ? std::min<double>(t, event.epoch()) : t;
+    const double stored = taken.contains(incident) ? taken.at(incident) : event.epoch();
+    const double from = event.epoch() > 0 ? std::min(t, stored) : t;
     if (event.event() == "excluded" && !holds) holdings[incident] = {&event, from};
     if (event.event() == "readmitted" && holds) held->second.until = t;
   }
