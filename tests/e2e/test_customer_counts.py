@@ -179,7 +179,8 @@ def test_a_name_that_is_not_utf8_is_refused_with_its_line_and_a_comment_is_not(p
 
 @pytest.mark.parametrize("by", ["reload", "restart"])
 @pytest.mark.parametrize("before", [{}, {"acme": ["10.1.9.0/24"]}], ids=["new_name", "new_prefix"])
-def test_a_customer_has_counts_only_from_when_its_prefixes_were_named(pair: Mesh, before: dict[str, list[str]], by: str) -> None:
+def test_a_customer_has_counts_only_from_when_its_prefixes_were_named(
+        pair: Mesh, before: dict[str, list[str]], by: str) -> None:
     a, z = pair
     pair.entry("a")["settings"] = {"customers": before | {"old": ["10.1.8.0/24"]}}
     pair.start()

@@ -12,7 +12,8 @@ def test_a_lasting_drain_outlasts_the_routers_disk(line: Line) -> None:  # noqa:
     line.bring_up("abc")
     tally("drain", "--keep", *line.sockets("b"))
     assert line.status("b")["drained"]
-    wait_until(lambda: [one for one in ask(line.socket("a"), "status", full=True)["routers"] if one["name"] == "b" and one["drained"]])
+    wait_until(lambda: [one for one in ask(line.socket("a"), "status", full=True)["routers"]
+                        if one["name"] == "b" and one["drained"]])
     line.switch_off("b")
     shutil.rmtree(line.folder / "b/state")
     line.start("b")

@@ -118,7 +118,8 @@ def test_a_low_port_that_passes_the_check_can_be_had_with_the_rights_of_the_unit
     assert "is valid" in installed.host.run(f"""sed -i '/^tun:/c metrics: 127.0.0.1:443' /etc/tallymesh/tallyd.yaml
         {OWN_FOLDER} /run/tallymesh /var/lib/tallymesh /var/log/tallymesh; /run/tallyd --check""")
     service = installed.host.start("setpriv", "--reuid=tallymesh", "--regid=tallymesh", "--clear-groups",
-                                   f"--inh-caps={ambient}", f"--ambient-caps={ambient}", f"--bounding-set={bound}", "/run/tallyd")
+                                   f"--inh-caps={ambient}", f"--ambient-caps={ambient}",
+                                   f"--bounding-set={bound}", "/run/tallyd")
     eventually(lambda: service.poll() is not None or installed.host.run("ss -Hltn sport = 443"), "it to listen or exit")
     assert service.poll() is None
 

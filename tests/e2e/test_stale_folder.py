@@ -77,7 +77,8 @@ def replace_d_after_only_its_own_terms_have_changed(mesh: SmallMesh) -> Path:
     give_d_a_prefix(mesh, lost)
     shutil.copy(lost / "routers/d/router.cert", mesh.folder / "d")
     restart(mesh, "d")
-    wait_until(lambda: (mesh.folder / "d/router.cert").read_bytes().hex() in ask(mesh.socket("c"), "signed")["certificates"])
+    latest = (mesh.folder / "d/router.cert").read_bytes().hex()
+    wait_until(lambda: latest in ask(mesh.socket("c"), "signed")["certificates"])
     for _ in range(2):
         tally("keygen", "--replace", "d", "--out", mesh.keys)
     return Path(mesh.keys / "pardons/d-3.pardon")
@@ -85,7 +86,8 @@ def replace_d_after_only_its_own_terms_have_changed(mesh: SmallMesh) -> Path:
 
 def test_a_backup_is_known_by_a_certificate_that_it_has_never_seen_however_late_its_own_is(mesh: SmallMesh) -> None:
     pardon = replace_d_after_only_its_own_terms_have_changed(mesh)
-    assert "older than the certificate of d" in tally("pardon", "--file", pardon, *mesh.sockets(*"abc"), check=False).stderr
+    refusal = tally("pardon", "--file", pardon, *mesh.sockets(*"abc"), check=False)
+    assert "older than the certificate of d" in refusal.stderr
 
 
 def test_terms_that_are_yet_to_be_handed_out_do_not_make_a_folder_a_backup(mesh: SmallMesh) -> None:
