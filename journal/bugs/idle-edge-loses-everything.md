@@ -12,3 +12,6 @@ Such packets cross the mesh today if the host routes them there, and every drop 
 **Fix.** Such a packet counts as `no_route`, and for no customer, unless the host names a gateway for it. So it no longer follows a default prefix either, to an egress that would refuse it.
 
 **Test.** `test_what_a_host_says_to_its_own_link_is_no_customers_loss`, which fails before.
+
+**A second reader** found that the fix also dropped such packets with a source that is not the host's, which `test_well_formed_packets_that_fit_arrive_byte_for_byte[vrrp]` wants carried. Those cross the mesh again.
+The edits to `test_complaint.py` are as strict as before.

@@ -138,6 +138,12 @@ inline bool is_multicast_on_its_link(Bytes packet) {
                              : packet[16] == 224 && packet[17] == 0 && packet[18] == 0;
 }
 
+// From an unspecified, loopback or IPv6 link-local address, which no host forwards either.
+inline bool is_from_its_link(Bytes packet) {
+  return packet[0] >> 4 == 6 ? packet[8] == 0 || (packet[8] == 0xfe && packet[9] >> 6 == 2)
+                             : packet[12] == 0 || packet[12] == 127;
+}
+
 // TCP or UDP that is marked CS6, as routing daemons mark theirs (RFC 4594). Not ICMP, whose answers take any mark.
 bool is_network_control(Bytes packet);
 
