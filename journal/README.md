@@ -80,6 +80,7 @@ written, so they name mechanisms and files that are gone.
 | [handshake.md](handshake.md) | Noise with cookies in place of a home-made handshake, and renewing keys within a session | Stands |
 | [clocks.md](clocks.md) | Whose clock gives way, and how soon a link returns | Stands, amended by [split-clocks](split-clocks.md) |
 | [knowing-the-time.md](knowing-the-time.md) | Routers that know the time outweigh those that guess, and a wrong mesh steps to its hosts' time | Stands |
+| [dates-across-a-step.md](dates-across-a-step.md) | A date is kept with its shift, so what it dates keeps its age when the mesh steps | Stands |
 | [packet-time.md](packet-time.md) | Packets have a time of their own, so a step of the whole mesh loses none | Stands |
 | [split-clocks.md](split-clocks.md) | Clocks that split within one island, and links that are choked | Stands |
 | [forwarding.md](forwarding.md) | One router on one core | Stands |

@@ -4,8 +4,11 @@
 #include <absl/strings/ascii.h>
 #include <fmt/format.h>
 
+#include <mutex>
+
 #include "cli/commands.h"
 #include "cli/durations.h"
+#include "cli/incident/signed_map.h"
 #include "cli/incident/story.h"
 #include "cli/output.h"
 #include "cli/target.h"
@@ -24,6 +27,7 @@ struct OrderRequest {
   std::string keys;
   std::string out;
   bool undo = false;
+  uint64_t rank_ms = 0;
 };
 
 std::string effect_of(const pb::Order& order) {
@@ -56,12 +60,35 @@ void warn_of_blame(const pb::Order& order, const incident::Mesh& mesh) {
 }
 
 // One correct router would do. Handing it to all of them also reaches across a split.
-void hand_order_over(const pb::Signed& envelope, const pb::Order& order, const incident::Mesh& mesh) {
+incident::Answers offer(const pb::Signed& envelope, const incident::Mesh& mesh,
+                        const std::function<void(const incident::Contact&)>& on_refusal = {}) {
   const Json request{{"command", "order"}, {"order", to_hex(as_bytes(envelope.SerializeAsString()))}};
-  const incident::Answers all = mesh.ask([&](const incident::Contact& router) {
+  return mesh.ask([&](const incident::Contact& router) {
     router.client.status();  // a router that is paused would obey when it resumes, so it is told nothing
-    return router.client.call(request);
+    try {
+      return router.client.call(request);
+    } catch (const Unreachable&) {
+      throw;
+    } catch (const ControlError&) {
+      if (on_refusal) on_refusal(router);
+      throw;
+    }
   });
+}
+
+// The highest of the operator's orders about the same subject that the router holds.
+uint64_t rank_held_by(const incident::Contact& router, const pb::Order& order, const wire::OperatorKey& key) {
+  uint64_t highest = 0;
+  const Json reply = router.client.call({{"command", "signed"}});
+  for (const Json& hex : reply.at("orders")) {
+    const auto held = wire::open<pb::Order>(incident::signed_in(hex), key);
+    if (held && std::ranges::equal(held->routers(), order.routers()))
+      highest = std::max(highest, Orders::rank_ms(*held));
+  }
+  return highest;
+}
+
+void report_answers(const incident::Answers& all, const pb::Order& order, const incident::Mesh& mesh) {
   if (all.answers.empty()) throw ControlError("no router confirmed the order: " + all.silent.at(0).why);
   print_line(
       fmt::format("{} of {} routers took the order, and pass it on.", all.answers.size(), mesh.contacts().size()));
@@ -72,7 +99,7 @@ void hand_order_over(const pb::Signed& envelope, const pb::Order& order, const i
 }
 
 // Adds the ids of the routers that it names, and the time.
-pb::Signed sign_order(KeyFolder keys, pb::Order& order) {
+pb::Signed sign_order(KeyFolder& keys, pb::Order& order) {
   auto& names = *order.mutable_names();
   std::ranges::sort(names, {}, [&](const std::string& name) { return keys.issued_to(name).id(); });
   for (const std::string& name : names) order.add_routers(keys.issued_to(name).id());
@@ -93,6 +120,23 @@ void require_no_other_file(const std::filesystem::path& file) {
     throw BadInput(file, "this file is there already, and is no order; give --out another name");
 }
 
+// An order whose date has yet to come was signed before this one, by a clock that was ahead. So this one is to outrank
+// it.
+incident::Answers offer_as_the_latest(const pb::Signed& envelope, pb::Order order, const incident::Mesh& mesh,
+                                      const std::string& keys, const wire::OperatorKey& key) {
+  std::mutex mutex;
+  uint64_t highest = 0;
+  incident::Answers all = offer(envelope, mesh, [&](const incident::Contact& router) {
+    const uint64_t rank = rank_held_by(router, order, key);
+    const std::scoped_lock lock(mutex);
+    highest = std::max(highest, rank);
+  });
+  if (highest < Orders::rank_ms(order) || MeshTime(highest * 1ms) <= MeshTime::clock::now()) return all;
+  order.set_rank_ms(highest + 1);
+  const pb::Signed again = KeyFolder(keys).sign(order);
+  return offer(again, mesh);
+}
+
 void give_order(const OrderRequest& request, const Target& target) {
   const std::string keys =
       request.out.empty() && !target.lab_folder().empty() ? target.lab_folder().string() : request.keys;
@@ -108,8 +152,15 @@ void give_order(const OrderRequest& request, const Target& target) {
   order.mutable_names()->Assign(request.routers.begin(), request.routers.end());
   order.set_lasts_s(request.undo ? 0 : request.lasts_s);
   order.set_reason(request.reason);
-  const pb::Signed envelope = sign_order(KeyFolder(keys), order);
-  if (request.out.empty()) return hand_order_over(envelope, order, target.whole_mesh(keys));
+  order.set_rank_ms(request.rank_ms);
+  const auto [envelope, key] = [&] {
+    KeyFolder folder(keys);  // locked no longer than this
+    return std::pair(sign_order(folder, order), folder.key());
+  }();
+  if (request.out.empty()) {
+    const incident::Mesh mesh = target.whole_mesh(keys);
+    return report_answers(offer_as_the_latest(envelope, order, mesh, keys, key), order, mesh);
+  }
   write_signed(std::filesystem::absolute(request.out), envelope, /*durable=*/true);
   print_line(fmt::format("Wrote {0}. Hand it to any router with: tally order {0}", request.out));
 }
@@ -118,7 +169,8 @@ void hand_file_over(const std::string& file, const Target& target) {
   const pb::Signed envelope = read_signed(file);
   const auto order = wire::peek<pb::Order>(envelope);
   if (!order || order->names().empty()) throw BadInput(file, "this is not an order; `tally avoid --out` writes one");
-  hand_order_over(envelope, *order, target.whole_mesh());
+  const incident::Mesh mesh = target.whole_mesh();
+  report_answers(offer(envelope, mesh), *order, mesh);
 }
 
 std::shared_ptr<OrderRequest> add_order_options(CLI::App& command, OrderRequest defaults) {
@@ -129,6 +181,7 @@ std::shared_ptr<OrderRequest> add_order_options(CLI::App& command, OrderRequest 
       ->type_name("DIR")
       ->envname("TALLY_KEYS");
   command.add_option("-o,--out", request->out, "Only sign it, for `tally order`")->type_name("FILE");
+  command.add_option("--rank", request->rank_ms, "With --out, if `tally order` has asked for it")->type_name("N");
   command.callback([request, target = add_target(command)] { give_order(*request, *target); });
   return request;
 }

@@ -184,6 +184,18 @@ def test_a_wrong_order_or_drain_is_refused_with_the_reason(mesh: SmallMesh):  # 
     assert mesh.status("a")["orders"] == [] and not mesh.status("a")["drained"]
 
 
+def test_an_order_from_a_clock_that_was_ahead_can_be_undone(mesh: SmallMesh) -> None:  # noqa: F811
+    file = mesh.folder / "b.order"
+    tally("avoid", "b", "--rank", str(int(time.time() + 3600) * 1000), *mesh.sockets("a"))  # as that would rank
+    tally("avoid", "b", "--undo", *mesh.sockets("a"))
+    assert mesh.status("a")["orders"] == []
+    tally("avoid", "b", "--keys", mesh.keys, "--out", file)
+    rank = tally("order", file, *mesh.sockets("a"), check=False).stderr.partition("--rank ")[2].split()[0]
+    tally("avoid", "b", "--keys", mesh.keys, "--out", file, "--rank", rank)
+    tally("order", file, *mesh.sockets("a"))
+    assert len(mesh.status("a")["orders"]) == 1
+
+
 def test_an_order_is_written_over_an_earlier_one_but_over_no_key(tmp_path: Path) -> None:
     routers = "routers: [{name: a, address: 192.0.2.1}, {name: b, address: 192.0.2.2}]"
     (tmp_path / "mesh.yaml").write_text(routers + "\nlinks: [{ends: [a, b]}]\n")

@@ -111,7 +111,8 @@ void Penalty::give_verdict(const Route& subject, Account& account, Offence offen
 // probation again at any time until this boot. One that the ledger has made by itself names no probation.
 void Penalty::allow_for(const verdict::Declaration& declaration, Probation& probation) const {
   const Instant now = clock_.now();
-  const Instant since = clock_.instant_of(MeshTime(declaration.since * 1s));
+  const Instant since = clock_.instant_of(verdict::signing_of(declaration.since, declaration.shift, clock_).latest) +
+                        verdict::kDeclaredAhead;
   const bool is_lossy = declaration.verdict == Verdict::kLossy;
   // One that this start has signed may only repeat a verdict, and then dates no offence.
   const Instant signed_by = std::min(now, since - limits::kDelta * 1s);
@@ -123,7 +124,7 @@ void Penalty::allow_for(const verdict::Declaration& declaration, Probation& prob
     return;
   }
   // A review comes up to a second after the end, and must not lift it later than a whole probation after the boot.
-  const Instant until = std::clamp(since - (limits::kDelta + 1) * 1s, booted_ - 1s, now) + declaration.probation;
+  const Instant until = std::clamp(since - verdict::kDeclaredAhead, booted_ - 1s, now) + declaration.probation;
   if (until <= probation.until) return;
   probation.verdicts = std::max(probation.verdicts, 1);
   probation.length = std::max(probation.length, declaration.probation);

@@ -85,10 +85,12 @@ void ProbationBook::sign_longer_ones(std::span<const verdict::Declaration> decla
   }
 }
 
-// If the clock has gone back, no time has passed since the book was written.
+// `today` is by the book's own clock. If hosts have booted in its past, no time has passed.
 void ProbationBook::resume(std::span<const verdict::Declaration> declared) {
   const pb::KeptProbations earlier = std::exchange(earlier_, {});
-  const MeshTime today = std::max(clock_.mesh(), MeshTime(earlier.written() * 1s));
+  const MeshTime written(earlier.written() * 1s);
+  const Shift shift = earlier.has_shift_s() ? limits::shift_of(earlier.shift_s()) : clock_.shift();
+  const MeshTime today = written + std::max<Duration>(clock_.mesh() - clock_.readings_of(written, shift).latest, 0s);
   for (const pb::KeptProbations::Probation& kept : earlier.probations()) {
     const auto declaration = std::ranges::find_if(
         declared, [&](const auto& one) { return std::ranges::equal(one.segment, kept.segment(), {}, number); });
@@ -126,6 +128,7 @@ void ProbationBook::save(std::span<const verdict::Declaration> declared) {
   const std::string news = book.SerializeAsString();
   if (std::exchange(saved_, news) == news) return;
   book.set_written(clock_.epoch());
+  book.set_shift_s(clock_.shift().count());
   ledger_.store_aside(verdict::Ledger::kProbationsKey,
                       declared.empty() ? "" : wire::sign(book, self_.key).SerializeAsString());
 }

@@ -2,8 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <sstream>
-
 namespace tallymesh {
 namespace {
 
@@ -14,20 +12,6 @@ std::string key_of(const Orders::Order& order) {
   return fmt::format("{}{}", kOrderKeys, fmt::join(order.says.routers(), "-"));
 }
 
-// The entry holds the order's date and when it began here, in milliseconds.
-std::string key_of_beginning(const Orders::Order& order) {
-  return fmt::format("{}began/{}/{}", verdict::Ledger::kAsideKeys, fmt::join(order.says.routers(), "-"),
-                     static_cast<int>(order.says.kind()));
-}
-
-std::optional<MeshTime> beginning_of(const Orders::Order& order, const std::map<std::string, std::string>& stored) {
-  const auto entry = stored.find(key_of_beginning(order));
-  uint64_t issued_ms = 0;
-  int64_t began_ms = 0;
-  if (entry == stored.end() || !(std::istringstream(entry->second) >> issued_ms >> began_ms)) return std::nullopt;
-  return issued_ms == order.says.issued_ms() ? std::optional(MeshTime(began_ms * 1ms)) : std::nullopt;
-}
-
 }  // namespace
 
 std::optional<Orders::Order> Orders::read(const pb::Signed& envelope) {
@@ -35,7 +19,7 @@ std::optional<Orders::Order> Orders::read(const pb::Signed& envelope) {
   if (!says || says->routers().empty() || says->routers_size() > 2 || says->names_size() != says->routers_size() ||
       !std::ranges::all_of(says->routers(), wire::is_router_id) ||
       (says->routers_size() == 2 && says->routers(0) >= says->routers(1)) || says->lasts_s() * 1s > kLongestLife ||
-      says->issued_ms() > static_cast<uint64_t>(limits::kLatestMeshTime.time_since_epoch() / 1ms))
+      rank_ms(*says) > static_cast<uint64_t>(limits::kLatestMeshTime.time_since_epoch() / 1ms))
     return std::nullopt;
   Order order{.says = *says};
   order.subject = wire::route_of(says->routers());
@@ -69,15 +53,6 @@ Duration Orders::time_left(const Order& order) const {
   return order.taken + order.says.lasts_s() * 1s - clock_.now();
 }
 
-void Orders::note_beginning_or_end(Order& order) {
-  const bool runs = is_in_its_time(order);
-  if (runs == order.began.has_value() || is_undatable(order)) return;
-  const MeshTime taken = clock_.mesh_of(order.taken);
-  order.began = runs ? std::optional(taken) : std::nullopt;
-  ledger_.store_aside(key_of_beginning(order),
-                      runs ? fmt::format("{} {}", order.says.issued_ms(), taken.time_since_epoch() / 1ms) : "");
-}
-
 // Neighbours supply again what is damaged.
 void Orders::load(const std::map<std::string, std::string>& stored) {
   load_shelf(stored);
@@ -87,7 +62,7 @@ void Orders::load(const std::map<std::string, std::string>& stored) {
     if (!order || !at->first.starts_with(key_of(*order))) continue;
     order->taken = clock_.now();
     order->is_from_disk = true;
-    order->began = beginning_of(*order, stored);
+    load_dates(*order, stored);
     if (is_signed(*order)) {
       latest_.try_emplace(place_of(*order), *order);  // the later one comes first
     } else if (!self_.operator_key.retired().empty()) {
@@ -106,13 +81,19 @@ std::optional<Orders::Refusal> Orders::submit(const pb::Signed& envelope) {
   return take(std::move(*order), self_.id());
 }
 
-void Orders::on_message(RouterId from, const pb::Signed& envelope) {
+void Orders::on_message(RouterId from, const pb::Signed& envelope, Shift moved) {
   auto order = read(envelope);
   if (!order) return counters_.count(Reject::kMalformed);
+  const Place place = place_of(*order);
+  // One neighbour's word may date an order that could not be taken without, but must end no `avoid`.
+  const auto avoid = latest_.find({order->subject, pb::Order::AVOID});
+  const bool may_end_one = avoid != latest_.end() && is_in_its_time(avoid->second);
+  if (is_ahead(*order) && !may_end_one && could_have_moved(*order, moved)) order->moved = moved;
   const auto refusal = take(*order, from);
   // The neighbour may already have the operator.pub that disowns the later one, and it sends this only once.
   if (refusal == Refusal::kReplaced && is_signed(*order)) shelve(*order);
   if (refusal) counters_.count(refusal == Refusal::kBadSignature ? Reject::kBadSignature : Reject::kOutOfWindow);
+  if (!refusal) hear_of_move(latest_.at(place), from, moved);
 }
 
 // One that is dated ahead would outrank all that the operator signs until then. A router that is starting cannot tell.
@@ -132,6 +113,8 @@ std::optional<Orders::Refusal> Orders::take(Order order, RouterId from) {
     ledger_.store_aside(key_of(order) + kOfTheClear, clear->second.envelope.SerializeAsString());
   ledger_.store_aside(key_of(order) + (is_older ? kOfTheClear : ""), order.envelope.SerializeAsString());
   order.taken = clock_.now();
+  order.is_timed = links_.caught_up() && order.moved == 0s && clock_.mesh() < order.issued() + kLargestLead;
+  if (order.moved != 0s) store_move(order);
   if (links_.caught_up()) note_beginning_or_end(order);
   if (!is_older) drop({order.subject, pb::Order::AVOID});  // as the disk has
   if (!is_long_over(order)) {
@@ -183,7 +166,9 @@ void Orders::poll() {
     }
     pb::Control message;
     for (; !subjects.empty() && link->has_room(); subjects.erase(subjects.begin())) {
-      *message.mutable_order() = latest_.at(*subjects.begin()).envelope;
+      const Order& order = latest_.at(*subjects.begin());
+      *message.mutable_order() = order.envelope;
+      message.set_order_moved_s(order.moved.count());
       links_.send(neighbor, message);
     }
   }
@@ -217,6 +202,15 @@ void Orders::tell_avoided() {
     if (order->says.kind() == pb::Order::AVOID) subjects.push_back(order->subject);
   }
   listener_.on_avoided(std::move(subjects));
+}
+
+std::optional<uint64_t> Orders::rank_needed_by(const pb::Signed& envelope) const {
+  const auto order = read(envelope);
+  uint64_t highest = 0;
+  for (const auto& [place, held] : latest_) {
+    if (order && place.first == order->subject) highest = std::max(highest, rank_ms(held.says));
+  }
+  return MeshTime(highest * 1ms) > clock_.mesh() ? std::optional(highest + 1) : std::nullopt;
 }
 
 std::vector<pb::Signed> Orders::held() const {

@@ -8,6 +8,8 @@
 //
 // An order that is replaced, or that operator.pub no longer lists, is shelved on the disk while it could matter. It
 // comes back if the later one is disowned, or the list is mended.
+//
+// A step of the mesh moves an order's date along, so that it keeps its age: see orders_dates.cc. Its rank is as signed.
 #pragma once
 
 #include "link/links.h"
@@ -24,8 +26,11 @@ class Orders {
     Instant taken;                  // by this start
     std::optional<MeshTime> began;  // here. It is on the disk too, until the order is seen to end
     bool is_from_disk = false;
+    Shift moved{};          // its date. It is on the disk too
+    bool is_timed = false;  // this start has seen it begin or end at its date, so that date is by the present clock
+    std::map<RouterId, Shift> moved_at;  // what neighbours say, since the last step
 
-    MeshTime issued() const { return MeshTime(says.issued_ms() * 1ms); }
+    MeshTime issued() const { return MeshTime(says.issued_ms() * 1ms) + moved; }
     MeshTime end() const { return issued() + says.lasts_s() * 1s; }
     // The signer's clock may be ahead, but it signed before the order came here.
     Instant forgives_until(const Clock& clock) const {
@@ -60,7 +65,8 @@ class Orders {
   // Those that would count, but that operator.pub neither lists nor disowns.
   std::vector<const Order*> left_out() const;
   void open(RouterId neighbor);
-  void on_message(RouterId from, const pb::Signed& envelope);
+  void on_message(RouterId from, const pb::Signed& envelope, Shift moved);
+  void on_step(Shift by);
   // Sends what is owed, and follows a step of the clock.
   void poll();
   // Once a second, before the penalty's review. Tells the listener what has begun and ended.
@@ -68,7 +74,11 @@ class Orders {
 
   std::vector<const Order*> in_force() const;
   Duration time_left(const Order& order) const;
+  // The rank that a new order about the same subject needs, if its date is not enough.
+  std::optional<uint64_t> rank_needed_by(const pb::Signed& envelope) const;
   std::vector<pb::Signed> held() const;  // with those that have ended, and keep an earlier one from being played again
+
+  static uint64_t rank_ms(const pb::Order& order) { return std::max(order.issued_ms(), order.rank_ms()); }
 
   static constexpr Duration kLongestLife = 30 * 24h;
   static constexpr Duration kLargestLead = 1min;  // of the operator's clock over the mesh's
@@ -77,23 +87,34 @@ class Orders {
   using Place = std::pair<Route, pb::Order::Kind>;
 
   static Place place_of(const Order& order) { return {order.subject, order.says.kind()}; }
-  static auto rank_of(const Order& order) { return std::pair(order.issued(), std::string_view(order.envelope.body())); }
+  static auto rank_of(const Order& order) {
+    return std::tuple(rank_ms(order.says), order.says.issued_ms(), std::string_view(order.envelope.body()));
+  }
   static std::optional<Order> read(const pb::Signed& envelope);
   bool is_signed(const Order& order) const;
   // A router that is starting does not know the time.
   bool is_long_over(const Order& order) const {
-    return links_.caught_up() && !listener_.is_time_a_guess() && clock_.mesh() >= order.issued() + kLongestLife;
+    const MeshTime last = std::max(order.issued(), MeshTime(rank_ms(order.says) * 1ms));
+    return links_.caught_up() && !listener_.is_time_a_guess() && clock_.mesh() >= last + kLongestLife;
   }
   bool is_ahead(const Order& order) const { return order.issued() > clock_.mesh() + kLargestLead; }
   bool is_undatable(const Order& order) const { return order.is_from_disk && listener_.is_time_a_guess(); }
   bool is_replaced(const Order& order) const;
   bool is_of_use(const Order& order) const;
   bool is_in_its_time(const Order& order) const;
-  void note_beginning_or_end(Order& order);
   void drop(const Place& place);
   void pass_on(const Order& order, RouterId from);
   std::optional<Refusal> take(Order order, RouterId from);
   void tell_avoided();
+
+  // In orders_dates.cc.
+  static void load_dates(Order& order, const std::map<std::string, std::string>& stored);
+  void note_beginning_or_end(Order& order);
+  void store_beginning(const Order& order);
+  void store_move(const Order& order);
+  void move(Order& order, Shift by);
+  bool could_have_moved(const Order& order, Shift moved) const;
+  void hear_of_move(Order& order, RouterId from, Shift moved);
 
   // In orders_shelf.cc.
   void load_shelf(const std::map<std::string, std::string>& stored);

@@ -11,7 +11,7 @@ const std::string kShelfKeys = std::string(verdict::Ledger::kAsideKeys) + "shelv
 constexpr size_t kMostShelvedOrders = 64;
 
 std::string key_on_shelf(const Orders::Order& order) {
-  return fmt::format("{}{:016x}{:02x}", kShelfKeys, order.says.issued_ms(),
+  return fmt::format("{}{:016x}{:02x}", kShelfKeys, Orders::rank_ms(order.says),
                      fmt::join(wire::signature_id(order.envelope), ""));
 }
 

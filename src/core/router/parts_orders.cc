@@ -22,6 +22,9 @@ std::string Router::submit_order(const pb::Signed& order) {
                                "a later order about the same router or link has replaced this one",
                                "the order has ended already; if it is new, check the clock where it was signed"};
   const auto refusal = parts_->orders.submit(order);
+  if (const auto rank = refusal == Orders::Refusal::kReplaced ? parts_->orders.rank_needed_by(order) : std::nullopt)
+    return fmt::format(
+        "an order that is dated ahead has replaced this one; if this is the newer, sign it with --rank {}", *rank);
   return refusal ? kWhy[static_cast<size_t>(*refusal)] : "";
 }
 

@@ -19,7 +19,8 @@ TimeLeft::TimeLeft(RouterId self, const Clock& clock, const verdict::Ledger& led
   }
   for (const verdict::Record* record : standing) {
     if (!record->verdict) continue;
-    const Instant signing = clock.instant_of(MeshTime(record->epoch * 1s)) - (limits::kDelta + 1) * 1s;
+    const Instant signing =
+        std::min(clock.now(), clock.instant_of(verdict::signing_of(record->epoch, record->shift, clock).earliest));
     const audit::Probation own =
         record->author() == self ? penalty.probation_of(verdict::route_of(record->parties)) : audit::Probation();
     Duration& left = left_[{*record->verdict, from_lower_end(record->parties)}];

@@ -30,7 +30,7 @@ void TimeSource::load(const std::map<std::string, std::string>& stored) {
   if (entry == stored.end()) return;
   int64_t shift_s = 0;
   std::from_chars(entry->second.data(), entry->second.data() + entry->second.size(), shift_s);
-  stored_shift_ = Shift(std::clamp<int64_t>(shift_s, -int64_t{UINT32_MAX}, UINT32_MAX));
+  stored_shift_ = limits::shift_of(shift_s);
   if (limits::is_a_time(clock_.mesh() - stored_shift_)) clock_.set_shift(stored_shift_);
 }
 
@@ -167,6 +167,15 @@ bool TimeSource::finds_support() {
       "it forwards, but neither seals nor answers: no synchronised clock bears out the mesh's time. Check the "
       "time, and run `tally resume`; hosts without NTP need `require_ntp: false`");
   return false;
+}
+
+bool TimeSource::is_that_of_synchronised_hosts() const {
+  if (stepped_ != Instant::never() && took_time_ == stepped_) return true;
+  const auto is_synchronised = [&](RouterId router) {
+    return topology_.node(router).time_basis == Clock::Basis::kSynchronised;
+  };
+  return std::cmp_greater(std::ranges::count_if(routing::joined_to(topology_, self_.id()), is_synchronised),
+                          self_.certificate.max_compromised);
 }
 
 void TimeSource::on_resume() {

@@ -26,6 +26,8 @@ class TimeSource {
   std::optional<Shift> take_step();
   // Whether this router, or enough that it reaches, know the time. Raises an alarm if it is asked in vain for long.
   bool finds_support();
+  // Whether more than f of them bear the time out, or the mesh has stepped to it at their word.
+  bool is_that_of_synchronised_hosts() const;
   // The operator has checked the time.
   void on_resume();
   // After any step of the clock.

@@ -57,6 +57,7 @@ struct Record {
   bool was_cut_off = false;             // as in pb::Declaration
   uint32_t spared = 0;                  // likewise
   Duration probation{};                 // likewise
+  Shift shift{};                        // likewise
   std::string key;                      // records with one key say the same, so the ledger keeps one of them
   std::string slot;                     // a declaration's key begins with this, and goes on with its rank
   uint32_t slot_number = 0;             // a declaration's

@@ -5,6 +5,7 @@
 // when those run short. So neither links that fail nor decoys behind other links keep a verdict back.
 #pragma once
 
+#include "base/clock.h"
 #include "verdict/excluded_set.h"
 
 namespace tallymesh::verdict {
@@ -19,11 +20,18 @@ struct Declaration {
   Duration probation{};  // as in pb::Declaration
   uint32_t spared = 0;   // likewise
   // Of one that is in the ledger:
+  Shift shift{};
   std::string key;
   bool is_replaceable = false;  // the next verdict in its slot would end it, and not stand beside it in a new branch
   bool would_evict = false;  // the next would begin so high a branch that a verdict which it has forgotten could fall
   bool is_evicted = false;   // by higher branches, so it is no longer obeyed
 };
+
+// A declaration counts from at most this long after its signing.
+inline constexpr Duration kDeclaredAhead = (limits::kDelta + 1) * 1s;
+inline Clock::Readings signing_of(Epoch since, Shift shift, const Clock& clock) {
+  return clock.readings_of(MeshTime(since * 1s) - kDeclaredAhead, shift);
+}
 
 // Whether the slot takes a version that counts from `epoch`.
 bool has_rested(const Declaration& slot, Epoch epoch);
