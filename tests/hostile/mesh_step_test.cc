@@ -129,6 +129,30 @@ events:
     EXPECT_THAT(event.detail(), testing::Not(testing::HasSubstr("past seconds")));
 }
 
+TEST(AStepOfTwoDaysAndBack, CostsAnIngressThatRestartsMeanwhileNoneOfItsHarm) {
+  Sketch map;
+  map.line({"a", "b", "x", "c", "z"}).line({"b", "y", "c"}, "cost: 50, delay_ms: 5");
+  scenario::Scenario scenario = map.scenario(1, R"(
+duration_s: 150
+protocol: {k: 1, max_compromised: 1}
+traffic: {pps_per_router: 0, streams: [{name: acme, customer: acme, from: a, to: z, pps: 50}]}
+events:
+  - {at_s: 4, attack: {routers: [x], action: drop, rate: 0.2, cover: none}, for_s: 10}
+  - {at_s: 25, crash: [a], for_s: 1}
+  - {at_s: 30, clock_step: {routers: [a, b, x, y, c, z], by_ms: 1}, for_s: 60}
+  - {at_s: 80, crash: [a], for_s: 1})");
+  std::ranges::find(scenario.events, scenario::Event::Kind::kClockStep, &scenario::Event::kind)->step = 48h;
+  sim::Simulation run(scenario, {.has_wrong_time_servers = true});
+  const auto dropped_by = [&](Duration time) {
+    run.run_until(time);
+    const pb::Status status = run.router("a")->status(Router::Detail::kFull);
+    return std::ranges::count_if(status.harm(), [](const pb::Harm& harm) { return harm.dropped() > 0; });
+  };
+  const auto before = dropped_by(29s);
+  ASSERT_GT(before, 0);
+  EXPECT_EQ(dropped_by(149s), before);
+}
+
 TEST(AStepBack, LetsAnOrderBeUndoneForGoodByOneOfTheRankThatTheRefusalNames) {
   SteppingMesh mesh(-150, "{at_s: 70, crash: [a], for_s: 1, disk: empty}");
   const pb::Order avoid = mesh.order(pb::Order::AVOID, "x", 1h);
