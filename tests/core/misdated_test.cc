@@ -218,6 +218,18 @@ TEST(AnothersVerdictWithoutBlame, IsInEverySealThoughNoneWasMadeAroundItsDate) {
   keeper.step_clock(-50s);
   std::set<std::string> seals;
   for (int round = 0; round < 7; ++round) seals.merge(next_seals(keeper));
+  EXPECT_EQ(seals, what_it_excludes(keeper));
+}
+
+TEST(AnothersVerdictWithoutBlame, IsInEverySealThoughNoneWasMadeAroundItsDateAndTheRouterHasRebooted) {
+  Keeper before;
+  before.keep(declaration({1, 2}));
+  Keeper keeper;
+  keeper.set_wall_clock(-50s);
+  keeper.boot(1, before.disk);
+  keeper.step_clock(0s);
+  std::set<std::string> seals;
+  for (int round = 0; round < 7; ++round) seals.merge(next_seals(keeper));
   ASSERT_THAT(seals, testing::IsSupersetOf(what_it_excludes(keeper)));
   known_bug("verdict-missing-from-seals", [&] { EXPECT_EQ(seals, what_it_excludes(keeper)); });
 }
