@@ -1,6 +1,7 @@
 # liar-moves-refuted-clocks: one liar sets the time of routers whose disks refute their clocks
 
-**State:** fixed.
+**State:** partly fixed; the rest was not reached.
+**Known issue:** If a liar claims the wrong time with which some correct hosts have booted, and they and the liars are more than `f`, routers that step to that time seal by it, though no synchronised clock bears it out.
 
 **How it showed.** It was known when [few-know-the-time](few-know-the-time.md) was partly fixed, and is the price of that.
 
@@ -12,3 +13,9 @@ That goes for every step, or a router with an empty disk would follow the refute
 **Test.** `AMeshWhoseDisksRefuteItsClocks.SealsNoFutureEpochOnTheWordOfFRouters`, which fails before.
 
 **Cost.** If at most `f` hosts have NTP and all the others had to step, nothing is sealed until more have, or are resumed.
+
+**Second reader.** Ran seven real routers with `f` = 2. Some booted a day ahead behind a cut, and one of those was resumed, in place of a liar. The others booted an hour behind.
+With two ahead, the other five followed and sealed nothing, also after three of them restarted or lost their disks. With NTP at three hosts, all seven sealed by the true time within 45 s.
+
+**What is left.** With three ahead, all seven sealed a day ahead on the word of one. One router is enough to bear out a host's own clock, and that host then counts as knowing. `SealsNoFutureEpochOnTheWordOfOneWhoseTimeFHostsShare` shows it, and is expected to fail.
+To count only those that know at first hand would keep every router that steps from sealing, in a running mesh with at most `f` synchronised hosts. By reading, a liar could also add witnesses by replaying the old advertisements of neighbours that are down.

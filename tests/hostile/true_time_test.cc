@@ -255,6 +255,16 @@ TEST(AMeshWhoseDisksRefuteItsClocks, SealsNoFutureEpochOnTheWordOfFRouters) {
   EXPECT_EQ(mesh.routers_that(is_sealing), kCoreAndEdges);
 }
 
+TEST(AMeshWhoseDisksRefuteItsClocks, SealsNoFutureEpochOnTheWordOfOneWhoseTimeFHostsShare) {
+  NineClocks mesh({NineClocks::reboot("qrcdez", 10, -3600, 200, 3), NineClocks::reboot("abp", 10, 86'400, 200),
+                   "{at_s: 10, partition: [a, b, p], for_s: 15}"});
+  const double began = mesh.status('z').mesh_time();
+  mesh.run.run_until(20s);
+  ASSERT_EQ(mesh.run.router("a")->resume(true), "");
+  mesh.run.run_until(60s);
+  known_bug("liar-moves-refuted-clocks", [&] { EXPECT_LT(mesh.status('z').sealed_epoch(), began + 60); });
+}
+
 // c has failed its links once. It and d then follow the other four, one a moment before the other.
 TEST(ANeighbourThatStepsFirst, MakesNoLinkUnstable) {
   Sketch map;
