@@ -6,8 +6,8 @@
 
 **Cause.** One neighbour's word could set aside one link that has a verdict, even against the router's synchronised host and the shift of most routers.
 
-**Fix.** Against either of those it takes more than `f` neighbours, or all.
+**Fix.** Against either of those it takes more than `f` neighbours, or all. The simulator showed the same for a host whose clock is right but not synchronised, so such a clock counts as one more neighbour.
 
-**Test.** `ALiarBesideASynchronisedRouterWhoseOtherLinkIsUnstable.StepsItNeitherByATimeNorByAShift`, which fails before.
+**Test.** `ALiarBesideASynchronisedRouterWhoseOtherLinkIsUnstable.StepsItNeitherByATimeNorByAShift`, and `ALiarBesideARouterWithARightClockWithoutNtp…`, which both fail before.
 
-**Cost.** If a liar echoes a host's wrong time server, a router with at most `f` other neighbours stays with that time until its server is mended. A router whose host is not synchronised can still be shown a false time: see [clock-lure](clock-lure.md).
+**Cost.** If a liar echoes a host's wrong time server, a router with at most `f` other neighbours stays with that time until its server is mended. A router whose host is not synchronised can still be stepped by more liars than it has correct neighbours, or if its clock is wrong: see [clock-lure](clock-lure.md).
