@@ -8,7 +8,7 @@
 **Cause.** Such routers follow even one that says that it knows the time, and one such router is also enough for them to seal. The mesh returns once more than `f` hosts have NTP.
 
 **Fix.** They still follow it, as one false time is no worse than another. But a router that has stepped seals only once more than `f` routers know that time, or all the others.
-That goes for every step, or a router with an empty disk would follow the refuted ones, seal on the liar's word, and then count as knowing.
+That goes for every step to the time of others, or a router with an empty disk would follow the refuted ones, seal on the liar's word, and then count as knowing.
 
 **Test.** `AMeshWhoseDisksRefuteItsClocks.SealsNoFutureEpochOnTheWordOfFRouters`, which fails before.
 
@@ -16,6 +16,7 @@ That goes for every step, or a router with an empty disk would follow the refute
 
 **Second reader.** Ran seven real routers with `f` = 2. Some booted a day ahead behind a cut, and one of those was resumed, in place of a liar. The others booted an hour behind.
 With two ahead, the other five followed and sealed nothing, also after three of them restarted or lost their disks. With NTP at three hosts, all seven sealed by the true time within 45 s.
+The rule at first also covered a step past seconds that are proven sealed, so `AMeshThatGoesBackTwelveMinutesAndKeepsOneDisk` never sealed again. No liar chooses that time, so it now counts as the host's own.
 
 **What is left.** With three ahead, all seven sealed a day ahead on the word of one. One router is enough to bear out a host's own clock, and that host then counts as knowing. `SealsNoFutureEpochOnTheWordOfOneWhoseTimeFHostsShare` shows it, and is expected to fail.
 To count only those that know at first hand would keep every router that steps from sealing, in a running mesh with at most `f` synchronised hosts. By reading, a liar could also add witnesses by replaying the old advertisements of neighbours that are down.

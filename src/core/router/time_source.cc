@@ -151,7 +151,7 @@ bool TimeSource::finds_support() {
   // One is enough to bear out the host's own clock. A time that it has taken from others may be that of f liars.
   const auto are_enough = [&] {
     const size_t knowing = std::ranges::count_if(routing::joined_to(topology_, self_.id()), knows);
-    if (knowing == 0 || took_time_ == Instant::never()) return knowing > 0;
+    if (knowing == 0 || !is_hearsay_) return knowing > 0;
     return knowing > self_.certificate.max_compromised ||
            knowing + 1 == routing::certified_from(topology_, self_.id()).size();
   };
@@ -186,6 +186,7 @@ void TimeSource::on_resume() {
 
 void TimeSource::on_step() {
   is_checked_ = false;
+  is_hearsay_ = true;
   took_time_ = clock_.now();
   counted_round_.reset();
   step_at_.reset();

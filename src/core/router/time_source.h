@@ -32,6 +32,8 @@ class TimeSource {
   void on_resume();
   // After any step of the clock.
   void on_step();
+  // After that, if the step was to the end of seconds that more than f attest. No liar has chosen that time.
+  void on_proof() { is_hearsay_ = false; }
   // It has just gone to the hosts' time, and others may be about to.
   bool awaits_the_others() const { return clock_.now() < stepped_ + limits::kIslandPatience; }
 
@@ -62,6 +64,7 @@ class TimeSource {
   Instant stepped_ = Instant::never();  // to the host's time
   Duration rest_{};                     // after that, before it asks for another such step
   bool has_alarmed_ = false;
+  bool is_hearsay_ = false;          // the time was taken from others
   bool is_checked_ = false;          // by the operator, or by seals before a restart. A step ends it
   bool is_noted_unchecked_ = false;  // the disk says that nothing bears the host's clock out
   Ticker searches_{200ms};
