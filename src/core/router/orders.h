@@ -29,6 +29,7 @@ class Orders {
     Shift moved{};          // its date. It is on the disk too
     bool is_timed = false;  // this start has seen it begin or end at its date, so that date is by the present clock
     std::map<RouterId, Shift> moved_at;  // what neighbours say, since the last step
+    bool is_shortened = false;           // on their word, likewise
 
     MeshTime issued() const { return MeshTime(says.issued_ms() * 1ms) + moved; }
     MeshTime end() const { return issued() + says.lasts_s() * 1s; }

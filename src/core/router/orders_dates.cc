@@ -1,7 +1,6 @@
 // When an order has begun and ended here, and how steps of the mesh have moved its date: see orders.h.
 #include <fmt/format.h>
 
-#include <ranges>
 #include <sstream>
 
 #include "router/orders.h"
@@ -69,6 +68,7 @@ void Orders::move(Order& order, Shift by) {
 void Orders::on_step(Shift by) {
   for (auto& [place, order] : latest_) {
     order.moved_at.clear();
+    order.is_shortened = false;
     const bool is_ahead_anyway = order.issued() + by > clock_.mesh();
     const bool seems_moved = clock_.readings_of(order.issued(), clock_.shift() - by).latest != order.issued();
     if (order.is_timed || (seems_moved && !is_ahead_anyway && (by < 0s || order.began))) move(order, by);
@@ -84,9 +84,11 @@ bool Orders::could_have_moved(const Order& order, Shift moved) const {
 void Orders::hear_of_move(Order& order, RouterId from, Shift moved) {
   if (order.is_timed || !could_have_moved(order, moved)) return;
   order.moved_at[from] = moved;
-  const size_t agreeing = std::ranges::count(order.moved_at | std::views::values, moved);
+  const size_t agreeing = std::ranges::count_if(order.moved_at, [&](const auto& one) { return one.second == moved; });
   const bool is_credible = agreeing > self_.certificate.max_compromised || agreeing == links_.all().size();
   if (moved == order.moved || !(is_credible || (is_ahead(order) && !order.is_from_disk))) return;
+  // Once for each step, or two dates could chase each other round a ring.
+  if (moved < order.moved && std::exchange(order.is_shortened, true)) return;
   move(order, moved - order.moved);
   pass_on(order, from);
   tell_avoided();
