@@ -24,3 +24,5 @@ After a restart, traffic starts on a router that is only shunned, and leaves it 
 Suspects outlasted one restart of the ingress in three runs. A second restart 15 s later made the link to the clean way `unstable`, and the victim went back to its suspect for those 30 s.
 
 **In random runs.** In seeds 2379037429 and 2379033519 traffic that loses much on thin detours takes a router that is `lossy` for relief, and is harmed there again and again. Both hold with ten times the traffic on links that are sized to it.
+
+**Unfinished.** A patch that mends part of this, with its numbers, is on [another page](between-two-attackers.md#unfinished-no-return-after-wilful-harm).

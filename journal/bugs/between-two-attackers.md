@@ -28,3 +28,24 @@ Neither is kept: the first was tested only together with [shunning](congestion-e
 That test is now [a count over seeds](../seeds.md), with the scenario's line in `tests/sim/expected-failures.txt`.
 
 **Tried later.** Each harm began the pause of all the egress's suspects, so that a victim could not go from one to the other: 21 of 100 seeds failed, against 27. That may be chance, and it is not kept.
+
+## Unfinished: no return after wilful harm
+
+[The patch](between-two-attackers.patch) is against 2a65bbd7, and has its tests and its text for the guides. After harm that no fault causes (packets altered, forged, doubled or reordered), starving traffic does not go back,
+a route that has done no harm is not left for one of the spoiled route's routers, and that route counts as a suspect. It also has a rule for each of three other bugs.
+
+| simulated | before | after |
+|---|---|---|
+| this scenario: seeds that fail | 11 of 36 | 4 of 36 |
+| [home-through-the-unstable](home-through-the-unstable.md): from the first harm to the last, mean of nine seeds | 62 s | 41 s |
+| [back-to-the-excluded](back-to-the-excluded.md), beside a way for under a tenth: the same, on six seeds | to the end | 13 to 18 s |
+| [thin-victim-comes-home](thin-victim-comes-home.md), beside a busy customer: seeds with harm for over 60 s | 11 of 18 | 6 of 200 |
+| the same after a restart | 18 of 18 | 0 of 18 |
+| `calm-after-storm`: mean `settled_loss` of nine seeds | 2.1% | 1.7% |
+| `fuzz-62`: seeds with a stream out | 1 of 36 | 3 of 36 |
+
+To bar only suspects of level 1 or more gave nothing (11 of 30): reordering cannot be traced, so the attackers are merely on the route.
+In the four seeds that are left, both attackers in a row swap packets within milliseconds of each other. The second swap seems to undo the first, which was not proved.
+
+**Why it is not in the router.** The marginal tests counted three stray failures, where two are allowed: `fuzz-62` on seeds 1 and 3, and `seed-3129008313` on seed 3. That may be chance, and was not traced.
+That build, like the last row's, also had [the new order of probes](silent-dropper-keeps-a-trickle.md), which the patch lacks. The next step is to run those tests with the patch as it is.

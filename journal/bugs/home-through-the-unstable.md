@@ -41,3 +41,5 @@ Neither is kept. The first by itself is the lead.
 **The test today.** `Steering.StarvingTrafficDoesNotKeepGoingBackToAnUnstableRouterThatFailsUnderIt` shows that cause in every run, and is expected to fail. It replaces the search for a seed, and the regression file must hold on its own seed.
 
 A second reader found that nothing then bounded how often the scenario fails on other seeds, or checked their blame. `Fuzz.AVictimSeldomStaysWithAnAttackerThatIsUnstable` does, with the same record of 6 in 700.
+
+**Unfinished.** A patch that mends part of this, with its numbers, is on [another page](between-two-attackers.md#unfinished-no-return-after-wilful-harm).

@@ -29,3 +29,5 @@ That form also went round accused routers, which a resumed inquiry itself makes 
 
 **Second reader.** A tester repeated the detour on real routers. With the second fix the attacker was convicted 8 s after the first accusation in 3 runs of 3; without it, within a minute in 1 of 3.
 The test that lost its mark has the same map, traffic and checks.
+
+**Considered.** To store the route and the victim before tracing. The test that still fails restarts its ingress with an empty disk, so that cannot mend it.

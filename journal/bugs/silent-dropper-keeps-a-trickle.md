@@ -1,13 +1,21 @@
 # silent-dropper-keeps-a-trickle: a thin route stays with a silent dropper until its verdict
 
-**State:** not reached.
+**State:** tried and failed.
 **Known issue:** In an overloaded mesh, a route of about one packet a second can stay with a silent dropper for 45 s, though a clean way exists, if a pardon puts off that dropper's verdict.
 
 **How it showed.** In random seed 91002807, and on one of five other seeds of it. A router drops 30% from 4 s on, answers nothing, and is pardoned at 20 s, before any verdict. One route loses a packet every two or three seconds, and first moves at 49 s. The verdict comes at 59 s.
 
-**Cause.** Traced only in part. The pardon [puts off the verdict](late-verdicts.md), which would have moved the route: without it the scenario holds on 6 seeds of 6.
-Why the ingress does not leave for the loss itself was not found. It moves only when the egress's reports go missing.
+**Cause.** The dropper swallows the route's reports too. Runs that are too thin to be owed one share two probes a second, and the one with most packets waiting gets each.
+Busier runs fill up again within a second, so the trickle has its turn only after some 20 s, and twice a restart on its route had ended the run by then. The pardon only [puts off the verdict](late-verdicts.md) that would have moved it.
 
-**Tried.** Nothing.
+**Tried.** Two orders for those probes. Both mend the bug.
+
+| order | seeds of the scenario that fail |
+|---|---|
+| most packets first, as now | 7 of 18 |
+| by packets times wait | 0 of 18 |
+| runs that have waited 6 s first: [the patch](silent-dropper-keeps-a-trickle.patch) | 0 of 12 |
+
+But with either, one or two cases of `ATwoFacedClock.DoesNotKeepASiteThatFollowedIt` lose 0.4 to 0.5%, against a limit of 0.2%. Its lured routers are freed by a trace, which may come later in the new order. That was not traced, and is the lead. Neither is kept.
 
 **Test.** The line of `seed-91002807` in `tests/sim/expected-failures.txt`.

@@ -23,3 +23,8 @@ What a thin route has seen before its first loss is a few failed links, just as 
 **Test.** `ADropperThatResetsALinkAfterEachStrike.LosesItsThinRoutesToo` is expected to fail. On seeds 1 to 6, the last harm comes 656 to 830 s after the first. Its scenario is `tests/hostile/open/trickle-behind-resets.yaml`.
 
 **Later.** Traffic now [returns only once copies have passed](../suspicion.md). On four of seeds 1 to 6 the harm then ends within 34 s. On the other two, of which one is the test's, it lasts over ten minutes. That was not traced.
+
+**Traced.** The thin route's link fails about once a minute, as a bad wire's does. Its probation doubles each time, and the route comes back after each.
+
+**Tried again.** With [this patch](trickle-behind-resets.patch), a link's first failure under our traffic makes a suspect of a router that has another link that is `unstable`. The harm then lasts over 60 s on 2 of 12 seeds, against 4, and the test's own seed holds.
+But the neighbours of a router that has crashed twice have such links too. On nine seeds of `calm-after-storm`, which has no attacker, the mean `settled_loss` was 7.4% with it, and 1.7% without. It is not kept.
