@@ -8,8 +8,11 @@
 | 2 | 5bf402fe | the core, with a record of clients | 3: 1 wrong answer, 2 other promises. Two came from the slewing of large errors, a fix of the first pass. The record was judged by the first pass's checker, and most rows of the promises were not tried |
 | 2 | 5bf402fe | clients and connectors | 4: 2 wrong answers, 2 other promises |
 | 2 | 5bf402fe | the operator's tools | 16, of which 6 need a stolen key and 4 a folder from a backup: 6 lost data, 4 wrong answers, 2 security, 1 hang, 3 other promises |
+| 3 | 81ef34d0 | the core, with a record of clients | 6, five of them at a step of the mesh's time: 3 wrong answers, 2 other promises, and 1 security hole that takes a liar, which was a patched build. The record had 510 faults, 13,277 commands and 4.0 million packets, and a checker of the tester's own. Seven lost packets were not traced. Unsynced writes, hung disks, snapshots, changes of `f`, the NOC and circuits were not in it |
+| 3 | 81ef34d0 | clients and connectors | 11: 10 wrong answers, 1 other promise. SQLite, OpenSSL and the packets' nonces were only read |
+| 3 | 81ef34d0 | the operator's tools | 5: 1 lost order, which takes a stolen key, 1 wrong answer, 3 other promises. The packages held under systemd 252, and the operator's folder through 236 losses of power |
 
-More testers then tried to break the fixes: eight after the first pass, and six after the second. Their finds have pages in [bugs/](bugs/README.md).
+More testers then tried to break the fixes: eight after the first pass, six after the second, and eight after the third. Their finds have pages in [bugs/](bugs/README.md).
 
 ## What the fixes of 0.3.0 cost
 
