@@ -23,6 +23,7 @@ The flight time is half the quickest round trip, or else the most that the adver
 
 - Anything at a move for load, blame or suspicion.
 - Anything at a change of the map, while the ingress lags or sees a storm or a shortage. It then keeps only 250 ms, as before.
+- Anything at a change of the map, unless [both ways have room](bugs/resends-overflow.md).
 - More than the new way's queue holds, or anything on a way that reports call full.
 
 The last was a wrong guess at first. With resends on full links, 43 of 72 runs of `AFlowWhoseTransitRouterCrashes` were silent for 500 ms, where under 36 may be. To spare only thinner ways gave 50.
@@ -38,3 +39,5 @@ The egress then makes one more lookup for each packet, until it has forgotten th
 |---|---|---|
 | `DoesNotGoBackWhenTheRouterBehindItLosesItsLastLink` | no loss | no loss, and no return either, as resends would hide it |
 | `TheRecentPackets` | asked for the last 100 ms | takes the last 100 packets, which are the same |
+
+A second reader found both as strict as before, and so the edits to the tests of silence and overload.

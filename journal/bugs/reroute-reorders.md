@@ -10,4 +10,4 @@
 
 **Test.** The three cases of `AFlowThroughAStall`, `ADrain.ReordersNoFlowAsItBeginsOrEnds` and `RandomWays`.
 
-**Cost.** There, too.
+**Cost.** There, too. Busy links [still reorder](busy-ways-reorder.md).

@@ -98,6 +98,34 @@ TEST(ADrain, ReordersNoFlowAsItBeginsOrEnds) {
   EXPECT_TRUE(is_unharmed(two_ways(1, 60), 5, "{at_s: 3, drain: [near], for_s: 4}"));
 }
 
+// Both ways are 85% full when in use.
+Outcome drain_a_busy_way(int ingresses, int way_ms, int detour_ms) {
+  Sketch map;
+  map.line({"m", "near", "z"}, fmt::format("cost: 1, delay_ms: {}, capacity_mbps: 25", way_ms / 2));
+  map.line({"m", "r", "z"}, fmt::format("cost: 10, delay_ms: {}, capacity_mbps: 25", detour_ms / 2));
+  std::vector<std::string> all;
+  for (int at = 0; at < ingresses; ++at) {
+    map.line({nth("a", at), "m"}, "cost: 1, delay_ms: 1, capacity_mbps: 100");
+    all.push_back(
+        fmt::format("{{name: s{0}, from: a{0}, to: z, pps: {1}, size: 1000, stop_s: 9}}", at, 2400 / ingresses));
+  }
+  constexpr auto kRest = R"(
+duration_s: 10
+events: [{{at_s: 4, drain: [near], for_s: 3}}]
+traffic: {{pps_per_router: 0, streams: [{}]}})";
+  return Outcome(sim::Simulation(map.scenario(1, fmt::format(kRest, fmt::join(all, ", ")))).finish());
+}
+
+// Resends would stand in the detour's queue for long enough to be taken for congestion.
+TEST(ADrain, LosesNoPacketThoughItsDetourIsNearlyFull) {
+  for (const int ingresses : {1, 6}) EXPECT_EQ(drain_a_busy_way(ingresses, 40, 50).loss_since(0), 0) << ingresses;
+}
+
+TEST(ADrain, ReordersNoFlowThoughItsDetourIsNearlyFull) {
+  const Outcome outcome = drain_a_busy_way(1, 100, 10);
+  known_bug("busy-ways-reorder", [&] { EXPECT_TRUE(is_unharmed(outcome)); });
+}
+
 // With a later certificate, which lacks the link to `without` and has so many prefixes more.
 void reload(sim::Simulation& run, const std::string& name, int serials, const std::string& without, int prefixes = 0) {
   RouterConfig config = run.plan().config(run.plan().topology().find(name).value());

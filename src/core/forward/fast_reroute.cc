@@ -122,19 +122,20 @@ void FastReroute::set_backup(Reroute& reroute, Route backup) {
 
 void FastReroute::on_left(const Route& route) {
   if (!recent_.has_any(route.back()) || is_overloaded()) return;
-  leave(route, 0s);
-  if (const Reroute* own = find(route); own && !own->backup.empty()) leave(own->backup, limits::kQueueTime);
+  leave(route, 0s, Handover::Cause::kMap);
+  if (const Reroute* own = find(route); own && !own->backup.empty())
+    leave(own->backup, limits::kQueueTime, Handover::Cause::kMap);
 }
 
 // The news of a failure may outrun its notice.
-void FastReroute::leave(const Route& way, Duration queueing) {
+void FastReroute::leave(const Route& way, Duration queueing, Handover::Cause cause) {
   if (const Reroute* own = find(way); own && clock_.now() < own->stranded_until) {
-    if (own->has_stranded || !is_overloaded()) handover_.leave(way, own->stranded_since);
+    if (own->has_stranded || !is_overloaded()) handover_.leave(way, own->stranded_since, cause);
     return;
   }
   const Duration flight = tallies_.flight_time(way) + queueing + kReceiptedTail;
   const bool has_failed = !routing::is_up(table_.topology(), way) && !is_overloaded();
-  handover_.leave(way, clock_.now() - (has_failed ? 2 * flight + hold_ / 2 : flight));
+  handover_.leave(way, clock_.now() - (has_failed ? 2 * flight + hold_ / 2 : flight), cause);
 }
 
 void FastReroute::forget_old() {

@@ -60,7 +60,7 @@ class FastReroute {
   void check_backup(Reroute& reroute);
   void set_backup(Reroute& reroute, Route backup);
   void on_left(const Route& route);
-  void leave(const Route& way, Duration queueing);
+  void leave(const Route& way, Duration queueing, Handover::Cause cause = Handover::Cause::kNotice);
   Reroute* find(const Route& route);
   bool is_overloaded() const { return links_.overload().has(link::kLagging | link::kShared); }
   Route find_backup(const Reroute& reroute);

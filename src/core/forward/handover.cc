@@ -3,6 +3,16 @@
 #include "routing/paths.h"
 
 namespace tallymesh::forward {
+namespace {
+
+// The load of links that an ingress does not use is a guess. On thinner ones a few repeats of each ingress overflow.
+constexpr double kLeastRoomyBps = 20e6;
+
+double queue_bytes(const routing::Topology& topology, const Route& way) {
+  return routing::narrowest(topology, way) / 8 * seconds(limits::kQueueTime);
+}
+
+}  // namespace
 
 void Handover::repeat() {
   while (!left_.empty()) repeat_to(left_.back().way.back());
@@ -28,9 +38,7 @@ void Handover::repeat_to(RouterId egress) {
   for (Kept* packet : packets) {
     if (may_be_missing(*packet, left) && !way_of(*packet).empty()) by_way[way_of(*packet)].push_back(packet);
   }
-  double left_bps = 0;
-  for (const Left& one : left) left_bps = std::max(left_bps, routing::narrowest(topology_, one.way));
-  for (const auto& [way, own] : by_way) repeat_on(way, own, left_bps);
+  for (const auto& [way, own] : by_way) repeat_on(way, own, left);
 }
 
 std::vector<Handover::Left> Handover::take_left(RouterId egress) {
@@ -50,26 +58,38 @@ bool Handover::may_be_missing(const Kept& packet, std::span<const Left> left) co
   });
 }
 
-// They leave at once, so more than a queue holds would only overflow. The latest are the likeliest to be missing. But
-// a thinner way on which they do not fit may have too little room even for the packets to come, as one
-// that is full has.
-void Handover::repeat_on(const Route& way, std::span<Kept* const> packets, double left_bps) {
+// They leave at once, so more than a queue holds would only overflow. The latest are the likeliest to be missing.
+void Handover::repeat_on(const Route& way, std::span<Kept* const> packets, std::span<const Left> left) {
   const auto hash = filter_.hash_of(wire::RouteView(way));
-  const double bps = routing::narrowest(topology_, way);
-  double room = bps / 8 * seconds(limits::kQueueTime);
+  const double room = queue_bytes(topology_, way);
+  double bytes = 0;
   std::vector<const Kept*> wanted;
   for (size_t at = packets.size(); at-- > 0;) {
     Kept& packet = *packets[at];
     if (packet.way == hash) continue;
     recent_.on_handed_over(packet, hash);
     if (packet.sent.route == hash) continue;  // the original is ahead on this very way
-    room -= static_cast<double>(packet.packet.size());
-    if (room >= 0) wanted.push_back(&packet);
+    bytes += static_cast<double>(packet.packet.size());
+    if (bytes <= room) wanted.push_back(&packet);
   }
-  const auto is_full = [&](RouterId a, RouterId b) { return steering_.is_congested(link_between(a, b)); };
-  if ((room < 0 && bps < left_bps) || any_hop(way, is_full)) return;
+  if (!is_worth_it(way, bytes, left)) return;
   std::ranges::reverse(wanted);
   for (const RecentPackets::Repeats& repeats : RecentPackets::pack(wanted, mtu_)) send_(way, repeats);
+}
+
+// A thinner way on which they do not fit may have too little room even for the packets to come, as one that is full
+// has. A change of the map moves every ingress at once, and has no ration. So its repeats need room to be through
+// before a queue takes them for congestion, and the way that is left must not be busy.
+bool Handover::is_worth_it(const Route& way, double bytes, std::span<const Left> left) const {
+  const steer::Prices& prices = steering_.prices();
+  const double room = queue_bytes(topology_, way);
+  const auto is_wider = [&](const Left& one) { return queue_bytes(topology_, one.way) > room; };
+  const auto is_full = [&](RouterId a, RouterId b) { return prices.is_congested(link_between(a, b)); };
+  if ((bytes > room && std::ranges::any_of(left, is_wider)) || any_hop(way, is_full)) return false;
+  if (std::ranges::count(left, Cause::kNotice, &Left::cause) > 0) return true;
+  const auto is_quiet = [&](const Left& one) { return prices.has_room(one.way, 0, {}); };
+  return routing::narrowest(topology_, way) >= kLeastRoomyBps &&
+         prices.has_room(way, 8 * bytes / seconds(limits::kStandingTime), {}) && std::ranges::all_of(left, is_quiet);
 }
 
 }  // namespace tallymesh::forward

@@ -10,6 +10,7 @@ namespace tallymesh::forward {
 
 class Handover {
  public:
+  enum class Cause : uint8_t { kNotice, kMap };
   using Send = std::function<void(const Route& route, const RecentPackets::Repeats& repeats)>;
   // Of the bucket's next packet; empty if there is none. It may call leave().
   using WayOf = std::function<Route(RouterId egress, tally::BucketId bucket)>;
@@ -26,7 +27,7 @@ class Handover {
         send_(std::move(send)) {}
 
   // Some buckets may have left this way, and what it was given since then may be lost or late.
-  void leave(const Route& way, Instant since) { left_.push_back({way, since}); }
+  void leave(const Route& way, Instant since, Cause cause) { left_.push_back({way, since, cause}); }
   bool is_due() const { return !left_.empty(); }
   // Before any further packet of those buckets.
   void repeat();
@@ -37,13 +38,15 @@ class Handover {
   struct Left {
     Route way;
     Instant since;
+    Cause cause;
     ClearedRoutes::Hash hash{};
   };
 
   void repeat_to(RouterId egress);
   std::vector<Left> take_left(RouterId egress);
   bool may_be_missing(const Kept& packet, std::span<const Left> left) const;
-  void repeat_on(const Route& way, std::span<Kept* const> packets, double left_bps);
+  void repeat_on(const Route& way, std::span<Kept* const> packets, std::span<const Left> left);
+  bool is_worth_it(const Route& way, double bytes, std::span<const Left> left) const;
 
   const routing::Topology& topology_;
   const steer::Steering& steering_;

@@ -1,0 +1,23 @@
+# resends-overflow: resends at a change of the map lost packets, and made routers `congested`
+
+**State:** fixed.
+
+**How it showed.** A second reader drained a real router whose detour was 85% full. Of 11,160 packets 6 were lost, and none before [every change of way began with resends](../handover.md). In `rolling-upgrade` 11 routers became `congested`, where 8 may.
+
+**Cause.** Each ingress resent up to a whole queue's worth for each egress, unless its reports already called the new way full. A change of the map moves all ingresses at once, onto links of which they have no reports. And a burst that fits a queue still stands in it long enough for CoDel to drop.
+
+**Fix.** Such resends must fit 30% of the new way for 100 ms, neither way may be known as busy, and the new one must have 20 Mbit/s. Those of a backup are as before.
+
+| `congested` in `rolling-upgrade` | seeds 21, 101 and 102 |
+|---|---|
+| before there were such resends | 7, 7, 8 |
+| with no check of room | 11 on seed 21 |
+| room on both ways | 8, 9, 7 |
+| room for four times as much | 8, 9, 9 |
+| **room, and 20 Mbit/s**, so none in this scenario | 7, 7, 8 |
+
+The scenario is near its limit either way, and three seeds are few. The 20 Mbit/s was chosen to lie above its links, and was not measured further.
+
+**Test.** `ADrain.LosesNoPacketThoughItsDetourIsNearlyFull`, and `rolling-upgrade`.
+
+**Cost.** [Busy and thin links reorder](busy-ways-reorder.md), as they did before. Many small ingresses on ways that are just too quiet for a note may still overflow a queue.
