@@ -8,6 +8,6 @@
 
 **Fix.** Traffic is taken back slowly only while the router lags, or sees a shortage around it. Otherwise shedding ends by the rule by which it began.
 
-**Test.** `AnOverloadState.OnASharedCoreTakesAllBackThoughItsHostStealsAThirdOfItsTime`. The case beside it demanded the trap with no shortage in sight. It now has neighbours that tell of one, and the same waits and limits.
+**Test.** `AnOverloadState.OnASharedCoreTakesAllBackThoughItsHostStealsAThirdOfItsTime`. The case beside it demanded the trap with no shortage in sight. It now has neighbours that tell of one, and the same waits and limits. A second reader checked that, and saw the new case fail without the fix.
 
 **Cost.** A starved router that sees no shortage takes traffic back sooner, so blame may reach it later. That was not measured at 640 processes.

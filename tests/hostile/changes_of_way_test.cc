@@ -93,6 +93,13 @@ TEST(ARouterThatDiesFarFromTheIngress, CostsNoPacket) {
   EXPECT_TRUE(is_unharmed(map, 10, "{at_s: 6, crash: [h]}"));
 }
 
+TEST(RoutersOfOneRouteThatDieTogether, CostNoPacket) {
+  Sketch map;
+  map.line({"a", "b", "c", "d", "e", "z"}, "cost: 1, delay_ms: 30").line({"a", "r", "z"}, "cost: 10, delay_ms: 3");
+  const testing::AssertionResult result = is_unharmed(map, 5, "{at_s: 6, crash: [b, c, d, e]}");
+  known_bug("deaths-in-a-row", [&] { EXPECT_TRUE(result); });
+}
+
 TEST(ADrain, ReordersNoFlowAsItBeginsOrEnds) {
   EXPECT_TRUE(is_unharmed(two_ways(60, 1), 5, "{at_s: 3, drain: [near], for_s: 4}"));
   EXPECT_TRUE(is_unharmed(two_ways(1, 60), 5, "{at_s: 3, drain: [near], for_s: 4}"));
