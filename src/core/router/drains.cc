@@ -1,5 +1,7 @@
 #include "router/drains.h"
 
+#include <ranges>
+
 namespace tallymesh {
 namespace {
 
@@ -11,39 +13,53 @@ void Drains::load(const std::map<std::string, std::string>& stored) {
   const auto entry = stored.find(kDrainsKey);
   pb::KeptDrains kept;
   if (entry == stored.end() || !wire::parse(kept, as_bytes(entry->second))) return;
-  take(kept.router(), kept.neighbors(), std::max<uint64_t>(kept.version(), 1));
+  take(kept);
 }
 
 void Drains::recall(const pb::Signed& advertisement) {
   const auto says = wire::peek<pb::Advertisement>(advertisement);
-  if (!says || says->drains_version() <= version_ ||
+  if (!says || says->drains_version() <= found_version_ || BootId{says->boot()} == self_.boot ||
       !wire::open<pb::Advertisement>(advertisement, self_.certificate.key))
     return;
-  take(says->drain_lasts(), says->drained_links(), says->drains_version());
-  save();
+  pb::KeptDrains kept;
+  kept.set_version(says->drains_version());
+  kept.set_router(says->drain_lasts());
+  for (const uint32_t id : says->drained_links() | std::views::take(says->lasting_links())) kept.add_neighbors(id);
+  take(kept);
+  given_router_ || !given_links_.empty() ? save_change() : save();
 }
 
-void Drains::take(bool does_router_last, const google::protobuf::RepeatedField<uint32_t>& neighbors, uint64_t version) {
-  if (std::exchange(does_router_last_, does_router_last) != does_router_last) flooding_.set_drained(does_router_last);
+// What the operator has said since the start is later than that, whatever the clock says.
+void Drains::take(const pb::KeptDrains& kept) {
+  does_router_last_ = given_router_.value_or(kept.router());
+  flooding_.set_drained(does_router_last_ || is_given_a_drain_);
   neighbors_.clear();
-  for (const uint32_t id : neighbors) {
-    if (neighbors_.size() < kMostLinks) neighbors_.insert(wire::router_id(id));
+  for (const auto& [neighbor, is_drained] : given_links_) {
+    if (is_drained && links_.find(neighbor) && neighbors_.size() < kMostLinks) neighbors_.insert(neighbor);
+  }
+  for (const uint32_t id : kept.neighbors()) {
+    const RouterId neighbor = wire::router_id(id);
+    if (!given_links_.contains(neighbor) && neighbors_.size() < kMostLinks) neighbors_.insert(neighbor);
   }
   flooding_.set_drained_links(neighbors_);
-  flooding_.set_kept_drains(version_ = version, does_router_last_);
+  found_version_ = std::max<uint64_t>(kept.version(), 1);
+  version_ = std::max(version_, found_version_);
+  flooding_.set_kept_drains(version_, does_router_last_);
 }
 
 void Drains::set_router(bool is_drained, bool lasts) {
-  flooding_.set_drained(is_drained);
-  const bool is_kept = is_drained && (lasts || does_router_last_);
-  const bool may_undo_a_lost_one = !is_drained && !links_.caught_up();
-  if (std::exchange(does_router_last_, is_kept) != is_kept || may_undo_a_lost_one) save_change();
+  flooding_.set_drained(is_given_a_drain_ = is_drained);
+  if (is_drained && !lasts) return;
+  given_router_ = is_drained;
+  const bool may_overrule_a_lost_one = !links_.caught_up();
+  if (std::exchange(does_router_last_, is_drained) != is_drained || may_overrule_a_lost_one) save_change();
 }
 
 bool Drains::set_link(RouterId neighbor, bool is_drained) {
   std::erase_if(neighbors_, [&](RouterId one) { return one == neighbor || !links_.find(one); });
   if (is_drained && neighbors_.size() == kMostLinks) return false;
   if (is_drained) neighbors_.insert(neighbor);
+  given_links_[neighbor] = is_drained;
   flooding_.set_drained_links(neighbors_);
   save_change();
   return true;

@@ -14,7 +14,8 @@ class Drains {
       : self_(self), clock_(clock), links_(links), flooding_(flooding), ledger_(ledger) {}
 
   void load(const std::map<std::string, std::string>& stored);
-  // An advertisement of this router's own, from a neighbour. It counts if it is later than the disk.
+  // An advertisement of this router's own, from a neighbour. It counts if it is later than the disk, except for
+  // what the operator has changed since the start.
   void recall(const pb::Signed& advertisement);
   // One that lasts goes on doing so until it is undone: a script that drains before a restart must not end it.
   void set_router(bool is_drained, bool lasts);
@@ -25,7 +26,7 @@ class Drains {
   static constexpr size_t kMostLinks = 32;  // they must fit into an advertisement
 
  private:
-  void take(bool does_router_last, const google::protobuf::RepeatedField<uint32_t>& neighbors, uint64_t version);
+  void take(const pb::KeptDrains& kept);
   void save_change();
   void save();
 
@@ -36,7 +37,13 @@ class Drains {
   verdict::Ledger& ledger_;
   bool does_router_last_ = false;
   std::set<RouterId> neighbors_;
-  uint64_t version_ = 0;  // 0 if nothing was ever kept
+  uint64_t version_ = 0;        // 0 if nothing was ever kept
+  uint64_t found_version_ = 0;  // the latest from before this start, on the disk or at a neighbour
+
+  // The operator's commands since this start.
+  bool is_given_a_drain_ = false;
+  std::optional<bool> given_router_;  // whether it lasts
+  std::map<RouterId, bool> given_links_;
 };
 
 }  // namespace tallymesh
