@@ -14,6 +14,7 @@ namespace {
 
 using incident::Accounts;
 using incident::in_words;
+using incident::Keys;
 using incident::Names;
 using incident::Standing;
 using incident::Story;
@@ -58,12 +59,12 @@ bool is_borne_out(const Json& event, const Story* story, const Accounts& account
 // What a router has found on its disk, or has been told as it caught up.
 bool is_replayed(const Json& event) { return begins_exclusion(event) && event.contains("epoch"); }
 
-std::set<std::string> in_force(const std::vector<Story>& stories) {
-  std::set<std::string> ids;
+std::map<std::string, Keys> in_force(const std::vector<Story>& stories) {
+  std::map<std::string, Keys> verdicts;
   for (const Story& story : stories) {
-    if (!story.until && !story.doubtful) ids.insert(story.id);
+    if (!story.until && !story.doubtful) verdicts[story.id] = story.keys;
   }
-  return ids;
+  return verdicts;
 }
 
 void mark_unproven(std::vector<Json>& events, const std::vector<Story>& stories, const Accounts& accounts) {
@@ -171,7 +172,13 @@ class Watch {
     for (const Story& story : stories) {
       if (!story.until) ended.erase(story.id);  // it has come again
     }
-    std::erase_if(standing_, [&](const std::string& id) { return latest_.contains(id); });
+    std::erase_if(standing_, [&](const auto& one) { return latest_.contains(one.first); });
+    for (const auto& [id, keys] : in_force(stories)) {
+      if (standing_.contains(id) && standing_.at(id) != keys) standing_.erase(id);  // it blames a new key
+    }
+    for (const Json& event : events) {
+      if (event.value("event", "") == "readmitted") standing_.erase(event.value("id", ""));  // it may be back already
+    }
     std::erase_if(events, [&](const Json& event) {
       if (!is_replayed(event)) return false;
       const std::string id = event.at("id");
@@ -223,7 +230,7 @@ class Watch {
   bool has_begun_ = false;                            // what it prints is no longer the past
   Names convicts_;                                    // their events are left out
   std::set<std::string> held_;                        // the verdicts that any other held when last asked
-  std::set<std::string> standing_;                    // in force when this began, and not printed since
+  std::map<std::string, Keys> standing_;              // in force when this began, and not printed since
   std::map<std::string, std::vector<Json>> waiting_;  // by router
   std::map<std::string, std::string> latest_;         // the last event printed for each verdict
   std::map<std::string, std::string> claims_;         // the last printed as unproven since then

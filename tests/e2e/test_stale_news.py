@@ -6,6 +6,7 @@ import subprocess
 import urllib.request
 from collections.abc import Callable, Iterator
 from pathlib import Path
+from typing import Any
 
 import pytest
 from labs import BIN, tally, wait_until
@@ -30,7 +31,8 @@ def page_of(mesh: SmallMesh, names: str) -> Iterator[Callable[[], set[str]]]:
         def down() -> set[str]:
             with urllib.request.urlopen(address.rstrip("/") + "/view.json") as reply:
                 troubles = json.load(reply)["troubles"]
-            return {"".join(sorted(one["routers"])) for one in troubles if (one["state"], one["until"]) == ("down", None)}
+            return {"".join(sorted(one["routers"])) for one in troubles
+                    if (one["state"], one["until"]) == ("down", None)}
 
         try:
             assert server.stdout
@@ -92,6 +94,27 @@ def test_nor_of_one_that_ended_while_a_router_was_off(tmp_path: Path, monkeypatc
             assert not re.search("excluded +unstable:a:e", said())
 
 
+def test_watch_tells_of_a_conviction_that_came_again_while_its_router_was_off(mesh: SmallMesh) -> None:
+    def forget_readmissions(request: dict[str, Any], reply: dict[str, Any]) -> None:
+        """As if the router had stopped before they were read."""
+        for event in reply["events"] if request["command"] == "events" else []:
+            if event["event"] == "readmitted":
+                event["event"] = "announced"
+                del event["verdict"]
+
+    mesh.plant("x")
+    mesh.await_blame("convicted:x", at="abcde")
+    with watching(mesh, [mesh.liar("d", forget_readmissions)]) as said:
+        tally("pardon", "x", "--keys", mesh.keys, *mesh.sockets(*"abc"))
+        mesh.await_blame()
+        mesh.kill("d")
+        mesh.install("x")
+        mesh.plant("x")
+        mesh.await_blame("convicted:x", at="abc")
+        mesh.start("d")
+        wait_until(lambda: re.search("excluded +convicted:x", said()))
+
+
 def test_watch_names_both_ends_of_a_link_in_an_order(mesh: SmallMesh) -> None:
     with watching(mesh, "a") as said:
         tally("avoid", "a", "b", *mesh.sockets("a"))
@@ -117,7 +140,8 @@ def test_the_page_draws_a_dead_hub_as_down_after_a_neighbours_restart(
             assert "b" in down()
 
 
-def test_the_page_keeps_nothing_down_whose_return_it_has_missed(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+def test_the_page_keeps_nothing_down_whose_return_it_has_missed(
+        tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
     with mesh_of(tmp_path, monkeypatch, "ab bc cd da") as made, page_of(made, "abcd") as down:
         crash(made, "c", "bd")
         wait_until(lambda: "c" in down())

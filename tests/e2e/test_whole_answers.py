@@ -4,7 +4,7 @@ import json
 import shutil
 import signal
 import subprocess
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
 from typing import Any
 
@@ -240,7 +240,7 @@ def test_every_one_of_thousands_of_congested_routers_is_borne_out() -> None:
 
 
 @contextlib.contextmanager
-def watching(mesh: SmallMesh, names: str) -> Iterator[Callable[[], str]]:
+def watching(mesh: SmallMesh, names: Iterable[Any]) -> Iterator[Callable[[], str]]:
     file = mesh.folder / "watched"
     with open(file, "w") as out:
         watch = subprocess.Popen([BIN / "tally", "watch", *mesh.sockets(*names)], stdout=out, stderr=out)
