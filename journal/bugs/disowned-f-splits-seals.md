@@ -13,3 +13,5 @@
 **Test.** `test_neighbours_seal_alike_while_only_one_is_rid_of_a_disowned_f` in `test_disowning.py`. It waited for a seal of the router that has not restarted. Now it compares all epochs that both have sealed, through both restarts.
 
 **Cost.** Those epochs have no seal at that router. Its alarm already asks for the restart.
+
+A second reader checked the changed test: it compares every epoch, where it compared one.

@@ -13,3 +13,5 @@
 **Test.** `test_a_customer_has_counts_only_from_when_its_prefixes_were_named` in `test_customer_counts.py`.
 
 **Cost.** One small file. A prefix that is split in two counts as new. Earlier releases kept no such file, so the names of the first start after an upgrade pass for old ones.
+
+A wrong clock still misdates a name: see [named-by-a-wrong-clock](named-by-a-wrong-clock.md).

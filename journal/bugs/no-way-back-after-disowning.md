@@ -13,3 +13,5 @@
 **Test.** `test_the_guides_way_back_leaves_only_what_release_020_reads_and_no_disowned_order` in `test_disowning.py` runs the guide's command. The tester's script follows the old steps, and holds once it has the new one.
 
 **Cost.** One more step on the way back.
+
+A second reader checked that the test is as strict as the script, which lacks the new step.

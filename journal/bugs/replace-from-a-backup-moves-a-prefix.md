@@ -16,3 +16,5 @@
 **Cost.** One more question to each router.
 
 **What is left.** Without the folder there is nothing to compare, and a folder of 0.1.0 has no whole notes. A pardon could carry the serial that it replaces, but a second `--replace` from the same backup would then pass. The certificate itself would have to say when its terms last changed. `test_a_pardon_from_a_backup_is_refused_also_where_the_folder_is_not_at_hand` is expected to fail.
+
+A second reader checked the changed test: it now demands the refusal, and the old case stays as an expected failure.

@@ -16,3 +16,5 @@
 **A second fix.** A date that was not in that file still fell back to the epoch. Now the ledger stores with each record, in the same write, the time at which it took it. A router's status gives that as `taken_at` for a verdict whose event it lacks, and `story_of` prefers it to the epoch. It costs 10 bytes for each record. Given for every verdict, it would make each router's list differ from all others', and a NOC fetches only lists that it has not seen.
 
 **What is left.** The stored time is from before the write, and the event from after it, as nothing is excluded before it is durable. So no write can hold the event's own time. Dating every verdict by the stored time would hide a slow disk from `spread`, and has the cost for the NOC. A record of an earlier release, and one that came as the router caught up, still has only its epoch. The last test in `tests/e2e/test_verdict_dates.py` empties the file, as a loss of power may. It requires a date between the accusation and the event, and is expected to fail on the very same date.
+
+A second reader checked the changed test, which only gained an assertion.

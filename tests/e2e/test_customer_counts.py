@@ -7,6 +7,7 @@ import subprocess
 import time
 
 import pytest
+from known_bug import known_bug
 from namespaces import eventually, needs_root, needs_strace
 from plain_mesh import BIN, ROOT, Mesh, Router
 from test_complaint import explain, figures, send_as_acme
@@ -200,3 +201,23 @@ def test_a_customer_has_counts_only_from_when_its_prefixes_were_named(
     a.start()
     assert a.ask("customer", name="acme")["kept_from"] == pytest.approx(named_from, abs=1)
     assert a.ask("customer", name="old")["kept_from"] < sent_by
+
+
+def test_so_it_is_if_they_were_named_while_the_clock_was_behind(pair: Mesh) -> None:
+    a, z = pair
+    pair.entry("a")["settings"] = {"customers": {}}
+    pair.start()
+    began = time.time()
+    send_as_acme(a, z, 100)
+    eventually(lambda: figures(a, "other")["sent"] >= 100, "the packets to be counted")
+    stop(z)
+    pair.entry("a")["settings"] = {"customers": ACME}
+    pair.keygen()
+    for ahead_s in (-86400, 0):
+        stop(a)
+        a.machine.set_clock(ahead_s, synchronised=ahead_s == 0)
+        a.machine.reboot()
+        a.start()
+    kept_from = a.ask("customer", name="acme")["kept_from"]
+    with known_bug("named-by-a-wrong-clock"):
+        assert kept_from > began
