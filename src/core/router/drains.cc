@@ -51,8 +51,8 @@ void Drains::set_router(bool is_drained, bool lasts) {
   flooding_.set_drained(is_given_a_drain_ = is_drained);
   if (is_drained && !lasts) return;
   given_router_ = is_drained;
-  const bool may_overrule_a_lost_one = !links_.caught_up();
-  if (std::exchange(does_router_last_, is_drained) != is_drained || may_overrule_a_lost_one) save_change();
+  const bool may_undo_a_lost_one = !is_drained && !links_.caught_up();
+  if (std::exchange(does_router_last_, is_drained) != is_drained || may_undo_a_lost_one) save_change();
 }
 
 bool Drains::set_link(RouterId neighbor, bool is_drained) {
