@@ -1,7 +1,5 @@
 #include "router/drains.h"
 
-#include <ranges>
-
 namespace tallymesh {
 namespace {
 
@@ -24,7 +22,9 @@ void Drains::recall(const pb::Signed& advertisement) {
   pb::KeptDrains kept;
   kept.set_version(says->drains_version());
   kept.set_router(says->drain_lasts());
-  for (const uint32_t id : says->drained_links() | std::views::take(says->lasting_links())) kept.add_neighbors(id);
+  for (const uint32_t id : says->drained_links()) {
+    if (std::cmp_less(kept.neighbors_size(), says->lasting_links())) kept.add_neighbors(id);
+  }
   take(kept);
   given_router_ || !given_links_.empty() ? save_change() : save();
 }
