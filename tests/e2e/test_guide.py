@@ -75,7 +75,7 @@ def test_the_guide_takes_three_bare_hosts_to_a_mesh_that_carries_bgps_routes(hos
     assert " 3 received" in hosts["tromso"].run("ping -c 3 -i 0.1 -w 10 10.1.0.1")
 
     privileges = hosts["oslo"].run("cat /proc/$(cat /run/tallyd.pid)/status")
-    assert "Uid:\t0" not in privileges and f"CapEff:\t{1 << 12 | 1 << 10:016x}" in privileges  # the unit's two
+    assert "Uid:\t0" not in privileges and f"CapEff:\t{1 << 12:016x}" in privileges  # CAP_NET_ADMIN alone
     stranger = "setpriv --reuid nobody --regid nogroup --clear-groups"
     assert "Permission denied" in hosts["oslo"].run(f"{stranger} tally drain", check=False)
     assert "Permission denied" in hosts["oslo"].run(f"{stranger} cat /etc/tallymesh/router.key", check=False)

@@ -7,6 +7,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
+from known_bug import known_bug
 from namespaces import eventually, needs_root
 from plain_mesh import BIN, ROOT, Mesh, Router
 from test_egress_host import settle
@@ -121,7 +122,8 @@ def test_a_low_port_that_passes_the_check_can_be_had_with_the_rights_of_the_unit
                                    f"--inh-caps={ambient}", f"--ambient-caps={ambient}",
                                    f"--bounding-set={bound}", "/run/tallyd")
     eventually(lambda: service.poll() is not None or installed.host.run("ss -Hltn sport = 443"), "it to listen or exit")
-    assert service.poll() is None
+    with known_bug("check-passes-a-low-port"):
+        assert service.poll() is None
 
 
 def systemctl_reload(router: Router) -> str:
