@@ -12,3 +12,5 @@ The stream went through q1 again until they were closed, at 195.01.
 **Test.** `AStreamThatHasLeftALinkWhichDropsLargeDatagrams.DoesNotGoBackWhenTheRouterBehindItLosesItsLastLink`, in the simulator. It loses 0.3% without the fix, and nothing with it.
 
 **Cost.** `tally show neighbors` calls that link drained meanwhile. One more advertisement when the doubt ends.
+
+A second reader found the edited test as strict as before.

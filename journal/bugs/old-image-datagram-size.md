@@ -27,3 +27,5 @@ Three or four segments became `lossy`: all that the large packets tried, also th
 **Third fix.** Every router now takes any frame that a datagram of the usual 1,472 bytes holds, whatever its own size, and cuts it into a train for each link. So an old image of up to that size loses nothing, and the test demands that. Its case of 2,000 bytes is still expected to fail.
 
 **Weighed,** to make that bound 9,000 bytes. A liar could then send such frames into any mesh, and one of them holds a link of 300 kbit/s for its dead time. A link would first have to send a train piece by piece, at its capacity. That was not built.
+
+A second reader found the edited test as strict as before.

@@ -11,3 +11,5 @@
 **Test.** `test_a_link_fits_the_one_of_its_cables_that_loses_large_datagrams`, for circuits and for a bundle.
 
 **Cost.** All circuits of the link carry small datagrams meanwhile. A bundle's ports are tried one a second, so one narrow member among many may take long enough to find that the link is `lossy` first.
+
+**Second reader.** Its script holds on real routers, with its control, and the edited tests are as strict as before. One narrow member of 4 or 8 was found within 10 s, with no verdict.

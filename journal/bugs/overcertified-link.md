@@ -18,3 +18,6 @@ The argument covers the verdict, but not the outages: a real wire of 10 Mbit/s, 
 
 **The outages are mended.** A certified link is [paced](../pace.md) too once its wire has lost datagrams beyond repair. It advertises nothing, and its overflow is still confirmed only by the certificate, so a dropper gains no excuse.
 In 100 simulated seconds a wire of 3 Mbit/s, certified for 10 and offered 6, failed 30 times and delivered 30% of its rate. It now stays up and delivers 97%. `AWireThatIsCertifiedForTooMuch.StaysUpAndIsKeptBusy` fails without that.
+
+**What that costs.** A second reader shaped a real wire, certified for 100 Mbit/s and offered 29, to 5 for 1.2, 2 and 3 s. The link used to fail, which excused the loss, and there was no verdict. Now it stays up, and its segment was `lossy` each time.
+To pace a certified link only after it has failed once or twice was tried. In the simulator, 20 dips of 0.8 to 5 s then gave 11 verdicts, against 13 with the pace and 12 with none. It was not kept.

@@ -11,3 +11,5 @@
 **Test.** `ARouterThatGetsHellosButNoChunkOfRecords.SealsNothingThatTheOthersDoNot`, behind filters of 260 to 600 bytes.
 
 **Cost.** Meanwhile the control stream carries about 10 KB in a round trip, where it was 36. As before, the first record behind a new filter takes over 5 s of the 6 to 7 before its seal. That has split no epoch.
+
+A second reader found the edited test as strict as before.

@@ -11,3 +11,5 @@
 **Test.** `ParallelCircuits.LoseNothingToACutOfTheQuickOneThoughTheOtherIsTooSlowToBeUsedBesideIt` tries 100 to 240 ms, cut both ways and each way. On real routers the tester's case now loses nothing, in a gap of 0.44 s.
 
 **Cost.** If all circuits of such a link are cut, it goes down up to 0.87 s later. Fast reroute does not wait for that. A neighbour can earn the same by delaying its checks.
+
+**Second reader.** Its script holds on real routers, with its control, and the edited tests are as strict as before.

@@ -11,3 +11,5 @@
 **Test.** `test_a_wire_that_has_stalled_costs_no_datagram_on_another_with_the_same_source_ports`.
 
 **Cost.** After a stall, a descriptor for each circuit and port whose socket had filled, until the next reload. The new port may hash to another member of the bundle.
+
+**Second reader.** Its script holds on real routers, with its control, and the edited tests are as strict as before.

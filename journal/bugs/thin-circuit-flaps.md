@@ -13,3 +13,5 @@
 **Test.** `AThinCircuitBesideAWideOne.StaysUpUnderLoad`. The tester's case holds on real routers.
 
 **Cost.** Such a train is sealed by the router's own thread, and joined piece by piece. In the tester's case that is about one train in ten.
+
+**Second reader.** Its script holds on real routers, with its control, and the edited tests are as strict as before.

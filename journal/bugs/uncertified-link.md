@@ -35,3 +35,5 @@ A tester judged that test **not as strict**. Two checks that had to hold on its 
 **Second fix.** The pace now begins when the wire [falls behind](../pace.md), and follows loss where no queue shows. `AWireBehindAPolicer.GivesNoVerdictAndIsKeptBusy`, `Pace.FindsTheRateOfAWireWithASmallBuffer` and `AMeasuredWire.IsKeptBusyAlthoughItsDelayVaries` fail without it. The last now asks all its checks of all 20 seeds.
 
 **What is left.** Any lower figure than 1 Mbit/s would leave no floor at all, so the far end cannot confirm the overflow of a thinner wire. The attempt above still stands.
+
+A second reader found the edited tests, and the model in `pace_test.cc`, as strict as before. A real wire that was policed to 400 Mbit/s for 14 s got no verdict.

@@ -11,3 +11,5 @@
 **Test.** `RateWatch.TellsOfLossOnALinkWithoutACapacity`, and on real routers `test_a_wire_that_loses_datagrams_at_random_is_named_and_is_not_called_full`.
 
 **Cost.** None that was seen.
+
+A second reader found the edited test as strict as before.

@@ -109,6 +109,17 @@ TEST(Pace, SetsNoLimitForALongerWayWhoseDelaySwings) {
   EXPECT_FALSE(was_limited);
 }
 
+// Or it would still be there when traffic next needs what the certificate promises.
+TEST(Pace, RisesOnACalmCertifiedWireThoughNothingWaitsForIt) {
+  for (const bool is_certified : {false, true}) {
+    Pace pace;
+    pace.set_certified(is_certified);
+    pace.on_told(Instant(1h), 2e6);
+    for (int ms = 0; ms < 2000; ++ms) pace.on_receipt(Instant(1h) + ms * 1ms, arrival_after(2ms));
+    EXPECT_EQ(pace.bytes_per_second() > 2e7, is_certified);
+  }
+}
+
 TEST(Pace, FindsTheRateOfAWireThatNeverDrops) {
   const Shares shares = overfill(100'000, 1.5);
   EXPECT_GT(shares.used, 0.9);

@@ -118,9 +118,9 @@ TEST(AWireThatIsCertifiedForTooMuch, StaysUpAndIsKeptBusy) {
 }
 
 // From second 8 on, a token bucket before q drops whatever exceeds 3 Mbit/s, and queues nothing.
-Outcome behind_a_policer(int pps, double bucket_bytes, int delay_ms) {
+Outcome behind_a_policer(int pps, double bucket_bytes, const std::string& terms, Duration until = 60s) {
   Sketch map;
-  map.line({"a", "p", "q", "y"}, fmt::format("cost: 1, delay_ms: {}", delay_ms));
+  map.line({"a", "p", "q", "y"}, "cost: 1, " + terms);
   const scenario::Scenario scenario = map.scenario(1, fmt::format(R"(
 duration_s: 60
 protocol: {{k: 1, max_compromised: 1}}
@@ -131,7 +131,7 @@ traffic: {{pps_per_router: 0, streams: [{{name: acme, customer: acme, from: a, t
   double tokens = 0;
   Duration filled{};
   const auto policer = [&](RouterId from, RouterId to, Bytes datagram) {
-    if (!run || from != map["p"] || to != map["q"] || run->now() < 8s) return true;
+    if (!run || from != map["p"] || to != map["q"] || run->now() < 8s || run->now() > until) return true;
     tokens = std::min(bucket_bytes, tokens + 3e6 / 8 * seconds(run->now() - std::exchange(filled, run->now())));
     const auto cost = static_cast<double>(datagram.size() + wire::kUnderlayOverhead);
     return tokens >= cost && (tokens -= cost, true);
@@ -146,9 +146,15 @@ INSTANTIATE_TEST_SUITE_P(, AWireBehindAPolicer,
                                           testing::Values(2, 40)));
 
 TEST_P(AWireBehindAPolicer, GivesNoVerdictAndIsKeptBusy) {
-  const Outcome outcome = std::apply(behind_a_policer, GetParam());
+  const auto [pps, bucket_bytes, delay_ms] = GetParam();
+  const Outcome outcome = behind_a_policer(pps, bucket_bytes, fmt::format("delay_ms: {}", delay_ms));
   EXPECT_THAT(sound_exclusions(outcome), IsEmpty());
-  EXPECT_GT((1 - loss_between(outcome, 12, 58)) * std::get<0>(GetParam()), 0.8 * 280) << "packets a second";
+  EXPECT_GT((1 - loss_between(outcome, 12, 58)) * pps, 0.8 * 280) << "packets a second";
+}
+
+TEST(ACertifiedWire, CarriesEverythingSoonAfterAPolicerHasGone) {
+  const Outcome outcome = behind_a_policer(600, 15e3, "delay_ms: 2, capacity_mbps: 50", /*until=*/40s);
+  EXPECT_LT(loss_between(outcome, 43, 58), 0.001);
 }
 
 }  // namespace

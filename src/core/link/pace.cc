@@ -102,7 +102,7 @@ void Pace::follow_queue(Instant now, const Round& round, double carried, Duratio
   if (queue <= (is_used || round.is_losing() ? 1 : 3) * kWireQueue) {
     drained_at_ = {};
     has_cut_twice_ = false;
-    if (is_used && now >= rests_until_) speed_up(now, queue, round.length);
+    if (is_certified_ || (is_used && now >= rests_until_)) speed_up(now, queue, round.length);
   } else if (drained_at_ != Instant{} && now > drained_at_) {
     // The first cut may have gone by too high a measure. If a second drains nothing either, it is no queue of ours.
     if (std::exchange(has_cut_twice_, true)) {
@@ -134,10 +134,10 @@ void Pace::back_off(Instant now, double carried) {
   cuts_ = now < rests_until_ ? cuts_ + 1 : 1;
   if (cuts_ == 1) {
     uncut_rate_ = rate_;
-    rest_ = std::clamp(4 * rest_, kShortestRest, kLongestRest);
+    rest_ = is_certified_ ? kShortestRest : std::clamp(4 * rest_, kShortestRest, kLongestRest);
   }
   is_bad_ = cuts_ > kVainCuts;
-  is_policed_ = !is_bad_;
+  is_policed_ = !is_bad_ && !is_certified_;
   rests_until_ = is_bad_ ? now : now + rest_;
   settled_at_ = now + limits::kReceiptDelay + 2 * last_trip_;
   if (is_bad_) return set_rate(now, uncut_rate_);

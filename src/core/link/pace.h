@@ -17,6 +17,8 @@ class Pace {
   // For a wire that has not been watched until now.
   Pace(Instant now, Duration least_round_trip) : base_(least_round_trip), last_trip_(base_), round_began_(now) {}
 
+  // Such a link is owed its certificate's rate, and its overflow counts against it. So it never stops trying for more.
+  void set_certified(bool is_certified) { is_certified_ = is_certified; }
   void on_receipt(Instant now, const Progress& progress, bool may_begin = true);
   // Of a datagram that a receipt has reported missing.
   void on_repair(size_t bytes, bool is_first) { round_.repair_bytes += bytes, round_.first_repairs += is_first; }
@@ -46,6 +48,7 @@ class Pace {
   void set_rate(Instant now, double bytes_per_second);
   void set_figure(Instant now, double bytes_per_second);
 
+  bool is_certified_ = false;
   double rate_ = 0;
   double growth_ = 0;
   double carried_ = 0;  // by the wire, at the last cut

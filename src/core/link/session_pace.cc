@@ -16,6 +16,7 @@ void Session::on_progress(const Progress& progress, bool is_peer_lagging) {
   }
   if (is_peer_lagging || context_.overload.has(kBehind) || health_.circuits.has_just_lost_one(now))
     return pace.skip_round(now);
+  pace.set_certified(is_certified_);
   pace.on_receipt(now, progress, /*may_begin=*/!is_certified_ || now - last_given_up_ < limits::kRepairTime);
   // All that was sent until now may yet be given up, though the wire will cope from now on.
   if (!std::exchange(is_paced_, pace.figure_bps() > 0) && is_paced_) giving_up_since_ = now + limits::kRepairTime;
