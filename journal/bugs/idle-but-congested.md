@@ -6,6 +6,6 @@
 
 **Cause.** The upstream end objected to an interval of which neither had counts. Each admitted at the same objection that it could not tell: b because its disk said that it had overflowed, and c because its disk said nothing.
 
-**Fix.** Only a router that knows of drops admits anything. See [needless-congested](needless-congested.md), which has the cost.
+**Fix.** A router that knows of no drops waits one objection longer. By then the other has admitted them, and no objection comes. At first it admitted nothing, which a second reader undid: see [lost-disk-unstable](lost-disk-unstable.md).
 
 **Test.** `AnIdleRouterThatHasLostItsDisk`, at five points of an interval.

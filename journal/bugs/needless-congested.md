@@ -1,6 +1,7 @@
 # needless-congested: one message made idle routers call themselves `congested`
 
-**State:** fixed.
+**State:** partly fixed; a fix of the rest was tried and undone.
+**Known issue:** For ten minutes after a router joins a running mesh with an empty or old disk, a faulty router nearby can make it `congested` though it is idle. It then says only that it cannot tell, but traffic shuns it, and the alert fires.
 
 **How it showed.** One made-up objection gave `congested:x` and `congested:y`, with no queue drop and no restart.
 
@@ -28,9 +29,13 @@ The second also fails with the disk kept. The check counts only the drops since 
 
 **With an old disk.** In seed 2379038050 a router whose only way on is an attacker comes back from a backup, and says 30 s later that it cannot tell. It holds with the disk kept.
 
-**Third fix.** The argument above knew only two choices, a `congested` router or a `lossy` segment. The third is to let the judge say what happened: a router in the segment failed, and packets were lost.
+**Third fix, since undone in part.** The argument above knew only two choices, a `congested` router or a `lossy` segment. The third is to let the judge say what happened: a router in the segment failed, and packets were lost.
 A router now admits only if its counts or its disk show drops. Those of its first seconds count too: without them, `seed-3129008313` had a sound segment `unstable` on 4 seeds of 40. If a plea for lost counts stays unadmitted, and that router's link has been down since, the judge calls that one segment `unstable`. It does so where it would have called it `lossy`, and for as long, so a dropper gains no time.
 An objector gains nothing, as it is an end of the segment. `AnObjectorToOverflowFromBeforeALostDisk.MakesNoIdleRouterCallItselfCongested` now holds, and `AnAccount.IsUnstableIfAnInnerRouterHasForgottenItsOverflow` is for the judge.
 
 **Its cost.** A router may lose its disk just after it has begun to overflow, before it has admitted that, and never overflow again. The segments that lost packets there are then `unstable` for 10 minutes, where the whole router was `congested` for 5.
 `seed-3129008313`, where an overloaded router comes back with an empty disk, has shown that on one of its seeds.
+
+**Undone by a second reader.** That cost breaks promise 1 with one crash and no liar: see [lost-disk-unstable](lost-disk-unstable.md). A router that has lost its disk again says that it cannot tell, but only at the last objection.
+So `AnObjectorToOverflowFromBeforeALostDisk.MakesNoIdleRouterCallItselfCongested` is again expected to fail. Its liar now sends the last objection, and `MakesNoIdleRouterSayThatItOverflows` is back.
+Not tried: to let the judge excuse forgotten overflow once. A dropper would gain every interval that it had kept open before a restart, and no verdict would show it.

@@ -52,6 +52,26 @@ events: [{{at_s: {1}, crash: [c], for_s: 2, disk: empty}}, {{at_s: {2}, crash: [
   }
 }
 
+// The overload ends with the crash, before b has had to admit it. So nothing is left that shows its drops.
+TEST(AnOverloadedRouterThatLosesItsDisk, GetsNoSegmentExcluded) {
+  Sketch map;
+  map.line({"a", "b"}, "cost: 10, delay_ms: 2, capacity_mbps: 100")
+      .line({"b", "z"}, "cost: 10, delay_ms: 2, capacity_mbps: 1");
+  for (int phase = 0; phase < 10; ++phase) {
+    const Outcome outcome(
+        sim::Simulation(map.scenario(1, fmt::format(R"(
+duration_s: 60
+protocol: {{k: 1, max_compromised: 1}}
+traffic:
+  pps_per_router: 0
+  streams: [{{name: acme, from: a, to: z, pps: 400, size: 800, start_s: {0}, stop_s: {1}}}]
+events: [{{at_s: {1}, crash: [b], for_s: 2, disk: {2}}}])",
+                                                    10 + phase, 17 + phase, phase < 5 ? "empty" : "torn")))
+            .finish());
+    EXPECT_THAT(outcome.verdicts(), testing::Each("congested:b")) << phase;
+  }
+}
+
 // Three streams cross the hub, and their next routers each fail four times. `fault` is of router {0}.
 Outcome around_a_hub(Sketch map, int k, const std::vector<std::string>& egresses, const std::string& fault) {
   std::string streams;

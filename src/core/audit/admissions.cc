@@ -20,8 +20,8 @@ Admission::Version version_of(const pb::Admission& says) { return {says.generati
 std::shared_ptr<const Admission> make(const pb::Signed& envelope, const pb::Admission& says, const std::string& name) {
   const std::string_view words =
       says.input_limit_mbps() > 0 ? "its processor is full, and its neighbours drop packets at its wish"
-      : says.cannot_tell()        ? "it cannot tell whether its queues overflowed, as it has lost its counts"
-                                  : "its queues drop more than normal loss";
+      : says.cannot_tell() ? "it cannot tell whether its queues overflowed, as it has lost its disk or its counts"
+                           : "its queues drop more than normal loss";
   return std::make_shared<Admission>(Admission{envelope,
                                                version_of(says),
                                                {verdict::Verdict::kCongested,
@@ -64,7 +64,7 @@ Admissions::Held Admissions::all_known() const {
   return {all.begin(), all.end()};
 }
 
-bool Admissions::may_have_overflowed() const {
+bool Admissions::knows_of_overflow() const {
   return context_.clock.now() < supposed_until_ || static_cast<double>(overflows_.total()) > limits::kFewPackets;
 }
 

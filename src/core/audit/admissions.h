@@ -50,11 +50,14 @@ class Admissions final : link::Offers::Owner {
   // At boot.
   void load(const std::map<std::string, std::string>& stored);
 
-  // Whether its queues are known to have dropped more than a few packets, in the time that a summary can ask about. The
-  // counts do not survive a restart, but this does. A router that has lost its disk too admits nothing: see Pleas.
-  bool may_have_overflowed() const;
+  // Whether its queues may have dropped more than a few packets in the time that a summary can ask about. The counts
+  // do not survive a restart, but this does.
+  bool may_have_overflowed() const { return knows_of_overflow() || context_.clock.now() < unknown_until_; }
+  bool knows_of_overflow() const;
   // The counts are gone, and showed that.
   void suppose_overflow() { supposed_until_ = context_.clock.now() + limits::kLongProbation; }
+  // The disk is gone too, or is of an earlier time.
+  void lose_track_of_overflow() { unknown_until_ = context_.clock.now() + limits::kLongProbation; }
 
   // This router has cause to say it, and so says it for limits::kCongestedTime more.
   void admit();
@@ -116,6 +119,7 @@ class Admissions final : link::Offers::Owner {
   tally::Context& context_;
   const tally::Overflows& overflows_;
   Instant supposed_until_{};
+  Instant unknown_until_{};
   bool has_overflowed_ = false;  // for the disk
   Listener* listener_ = nullptr;
   HashMap<RouterId, std::shared_ptr<const Admission>> known_;  // their signatures are good
