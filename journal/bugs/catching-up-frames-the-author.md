@@ -11,3 +11,5 @@
 **Test.** `AnAuthorWithALongPast`, with a control in which the author does flood.
 
 **Cost.** A liar that opens a session can have its neighbour relay 192 more records. They go one hop further, and are held there. For the same reason, routers behind the one that fetches can still sign a complaint when a long partition heals. That gives no verdict.
+
+**A second reader** saw the tests of the last fix fail without it.

@@ -11,3 +11,5 @@
 **Test.** `AnEgressThatIsDrainedFirst.RestartsAgainAndAgainWithNoVerdict`. `AnEgressThatIsDrainedButDoesNotRestart` is the control.
 
 **Cost.** Eight bytes for each segment. A router that is the only way for others' traffic still spends their budget, and `tally drain --wait` fails there.
+
+**A second reader** saw the tests of the last fix fail without it.

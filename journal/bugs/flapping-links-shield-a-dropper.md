@@ -11,3 +11,5 @@
 **Test.** `AnAuthorWhoseLinksAreAllUnstable`. `AVerdictInALinksSlot` lifts one after its link has left the certificate.
 
 **Cost.** A liar can make others obey four more verdicts for each of its links, and relay one more record in 30 s. Earlier releases refuse a record in such a slot.
+
+**A second reader** saw the tests of the last fix fail without it.

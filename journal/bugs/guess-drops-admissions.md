@@ -13,3 +13,5 @@
 **Second fix.** No date ends an admission from the disk until the time is known, or the router has run for 5 minutes, which is the longest that one can have left. Meanwhile it holds up no version that fits the guessed time. That check now holds.
 
 **Cost.** After a long power cut, a mesh that does not know the time shows old admissions for up to 5 minutes.
+
+**A second reader** saw that test fail without the fix.

@@ -39,3 +39,5 @@ But a dropper can fail its links in turn, and without the rule each link would n
 `spared` and `was_cut_off` stay for that price: without them, traffic would leave every hub whose neighbours crash. `AHubWhoseOwnLinksKeepFailing.IsLeftAsSoonAsTheThirdIsUnstable` and `AHubWhoseNeighboursKeepCrashing.KeepsItsOtherTraffic` hold before and after, but for the verdict.
 
 **Its cost.** An operator sees a failing router's links, and no longer its name. In the case of 0.31 s, traffic still takes a cheap way round the hub for 30 s: to those who route, that hub looks just like one that fails its busy links.
+
+**A second reader** saw the tests of the last fix fail without it. The edits of `slots_test`, `penalty_test`, `without_blame_test` and `honest_faults_test` ask of the links and the routes what they asked of the whole router. Real routers of two earlier builds held `unstable` on a hub and its links, and were upgraded: every verdict on a link stayed.

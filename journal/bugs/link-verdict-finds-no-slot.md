@@ -11,3 +11,5 @@
 **Test.** `AHoldoff.KeepsAVerdictOnALinkUntilItHasASlot`.
 
 **Cost.** A neighbour that floods again now begins its probation again, as for any other offence.
+
+**A second reader** saw the tests of the last fix fail without it. The edited tests of the hold-off first fill the link's slot, and then demand what they did. By reading, a liar gains one slot, and one relay in 30 s, for each link that the operator has certified.

@@ -2,7 +2,7 @@
 
 **State:** fixed.
 
-**How it showed.** A second reader overloaded b's link to z for 7 s, and then restarted b with an empty disk. The segment was `unstable` for 10 minutes, at every point of an interval. No release had this.
+**How it showed.** A second reader overloaded b's link to z for some seconds, and then restarted b with an empty disk. The segment got an `unstable` of 10 minutes, on real routers and in the simulator. No release had this.
 
 **Cause.** The third fix of [needless-congested](needless-congested.md) let a router admit only drops that it knew of. Nothing then explained the packets that b's queue had dropped before the crash.
 

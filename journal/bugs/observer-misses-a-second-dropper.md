@@ -11,3 +11,5 @@
 **Test.** `ADropperOnARouteThatObserversKeepUsing`. `AnObserverThatBeginsToEnforce` is the control.
 
 **Cost.** Three bytes in an observer's advertisement. A dropper among observers can say that it enforces, and drop what is on an accused route, as a correct router that enforces would. Nothing tells the two apart.
+
+**A second reader** saw the tests of the last fix fail without it. In the simulator, none of the 64 ways to switch some of six observers to enforcing made anything `lossy`.

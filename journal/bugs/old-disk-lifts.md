@@ -24,3 +24,5 @@ Its cost: a router that reboots often reaches its bound of 128 lifted records so
 
 **Weighed.** To give no verdict until the author has caught up. That does not end the bug, as a router catches up from any neighbour with a history, also behind a cut: the test's author has caught up.
 To wait for most of the mesh would end it, but for a verdict that only a minority holds. Then no dropper is excluded in a small partition, or in a mesh that waits for its operator, however long that lasts. A verdict that comes again at the next offence is the smaller loss.
+
+**A second reader** saw the tests of the last fix fail without it. The edited tests fill every slot, and so reach the same evictions as before.

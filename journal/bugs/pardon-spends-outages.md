@@ -11,3 +11,5 @@
 **Test.** `AnAccount.HasItsWholeRationOfOutagesAgainAfterAPardon`.
 
 **Cost.** None. Only the operator can sign a pardon.
+
+**A second reader** saw the tests of the last fix fail without it.

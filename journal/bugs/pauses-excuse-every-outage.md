@@ -10,4 +10,7 @@
 
 **Test.** `AnAccount.LaysOnlySoManyOutagesToItsOwnPauses`.
 
-**Cost.** A router whose own pauses fail its links twelve times over calls its busy segments `unstable`. Its neighbours have long said so of those links.
+**Cost.** A router whose own pauses fail its links twelve times over calls its busy segments `unstable`. If its neighbours pause too, no verdict on those links comes first.
+
+**Second reader.** Real routers were each stopped for 0.14 s every second, and for 1.6 s about every 15 s, for 150 s. A ring of six lost 28% of its packets, and four of its segments became `unstable`, the first after 81 s. Without the fix none did: with two neighbours, no router can see a shared shortage.
+Seven routers with three to five links each got no verdict. Nor did 20 pauses of all routers at once. It was not run with 640 processes. The test fails without the fix.
