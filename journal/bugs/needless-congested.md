@@ -1,6 +1,6 @@
 # needless-congested: one message made idle routers call themselves `congested`
 
-**State:** partly fixed; a fix of the rest was tried and undone.
+**State:** partly fixed; the rest was tried and failed.
 **Known issue:** For ten minutes after a router joins a running mesh with an empty or old disk, a faulty router nearby can make it `congested` though it is idle. It then says only that it cannot tell, but traffic shuns it, and the alert fires.
 
 **How it showed.** One made-up objection gave `congested:x` and `congested:y`, with no queue drop and no restart.
