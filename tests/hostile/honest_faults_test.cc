@@ -73,7 +73,7 @@ events: [{{at_s: {1}, crash: [b], for_s: 2, disk: {2}}}])",
 }
 
 // Three streams cross the hub, and their next routers each fail four times. `fault` is of router {0}.
-Outcome around_a_hub(Sketch map, int k, const std::vector<std::string>& egresses, const std::string& fault) {
+Outcome around_a_hub(const Sketch& map, int k, const std::vector<std::string>& egresses, const std::string& fault) {
   std::string streams;
   std::string events;
   for (int index = 0; index < 3; ++index) {
@@ -237,7 +237,7 @@ TEST(AnEgressThatKeepsFailing, MakesNothingLossyAlthoughNoSummaryIsAnswered) {
 }
 
 // The cuts are too short to take a link down, so it is the leaves that count them, and declare.
-Outcome with_leaves_cut_off_for_a_moment(Sketch map) {
+Outcome with_leaves_cut_off_for_a_moment(const Sketch& map) {
   std::string streams;
   std::string events;
   for (int index = 0; index < 3; ++index) {
