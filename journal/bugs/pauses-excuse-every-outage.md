@@ -14,3 +14,4 @@
 
 **Second reader.** Real routers were each stopped for 0.14 s every second, and for 1.6 s about every 15 s, for 150 s. A ring of six lost 28% of its packets, and four of its segments became `unstable`, the first after 81 s. Without the fix none did: with two neighbours, no router can see a shared shortage.
 Seven routers with three to five links each got no verdict. Nor did 20 pauses of all routers at once. It was not run with 640 processes. The test fails without the fix.
+Géant, starved of CPU in the simulator until it lost 72% and 92% of its packets, got as many verdicts with the fix as without.
