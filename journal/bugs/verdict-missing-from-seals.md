@@ -12,4 +12,6 @@ A first attempt at that left routers without a seal for over 20 s, as there were
 
 **Test.** `AnothersVerdictWithoutBlame.IsInEverySealWhile…`. `StopsNoSealByADateThatTheMeshHasNeverSeen` guards the other side. `IsInEverySealThoughNoneWasMadeAroundItsDate` failed before the second of those. `…AndTheRouterHasRebooted` shows what is left, and is expected to fail: the dates that were seen are not stored.
 
+**Second reader.** That test's check is unchanged and must now hold. The new expected failure has both of its old checks.
+
 **Cost.** After the clocks have gone back, up to 11 epochs go unsealed for each such verdict.

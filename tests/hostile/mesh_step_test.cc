@@ -105,7 +105,44 @@ TEST_P(AStepOfTheMesh, KeepsNoClearFromEndingAnOlderVerdictWhoseAuthorsHaveLostT
   EXPECT_FALSE(mesh.verdict_left_at("a"));
 }
 
+TEST_P(AStepOfTheMesh, KeepsNoLaterOrderFromRoutersThatWereCutOff) {
+  SteppingMesh mesh(GetParam(), "{at_s: 5, partition: [c, z], for_s: 60}, {at_s: 5, crash: [y]}");
+  ASSERT_EQ(mesh.hand(mesh.order(pb::Order::AVOID, "x", 5h)), "");
+  mesh.run.run_until(20s);
+  ASSERT_EQ(mesh.hand(mesh.order(pb::Order::AVOID, "x", 0s)), "");
+  mesh.run.run_until(85s);
+  for (const char* router : {"c", "z"}) EXPECT_EQ(mesh.order_left_at(router), 0) << router;
+}
+
 INSTANTIATE_TEST_SUITE_P(BySeconds, AStepOfTheMesh, testing::Values(-3600, -150, -30, 30, 3600));
+
+TEST(AStepAheadAndBack, KeepsNoOrderOfTheTimeBetweenFromRoutersThatWereCutOff) {
+  SteppingMesh mesh(3600,
+                    "{at_s: 65, partition: [c, z], for_s: 60},"
+                    "{at_s: 85, clock_step: {routers: [a, b, x, y, c, z], by_ms: -3600000}}");
+  ASSERT_EQ(mesh.hand(mesh.order(pb::Order::AVOID, "x", 5h)), "");
+  mesh.run.run_until(75s);
+  ASSERT_EQ(mesh.hand(mesh.order(pb::Order::AVOID, "x", 0s)), "");
+  mesh.run.run_until(145s);
+  for (const char* router : {"c", "z"}) EXPECT_EQ(mesh.order_left_at(router), 0) << router;
+}
+
+// The others boot with a wrong time, and step back to the one that the ingress has kept. It then takes only their
+// shift.
+TEST(AStepThatUndoesABoot, LeavesAnOrderItsLengthAtAnIngressThatWasCutOff) {
+  for (const int by_s : {3600, -3600}) {
+    SteppingMesh mesh(0, fmt::format("{{at_s: 30, clock_step: {{routers: [b, x, y, c, z], by_ms: {}000}}, for_s: 20}},"
+                                     "{{at_s: 30, crash: [b, x, y, c, z], for_s: 1, reboot: true}},"
+                                     "{{at_s: 29, partition: [a], for_s: 70}}",
+                                     by_s));
+    ASSERT_EQ(mesh.hand(mesh.order(pb::Order::AVOID, "x", 200s)), "");
+    mesh.run.run_until(122s);
+    for (const char* router : {"a", "z"}) EXPECT_NEAR(mesh.order_left_at(router), 80, 1.5) << router << by_s;
+    EXPECT_FALSE(mesh.uses_x());
+    mesh.run.run_until(205s);
+    EXPECT_EQ(mesh.order_left_at("a"), 0);
+  }
+}
 
 // All boot 90 s ahead, and are resumed. NTP returns to all but z, once they have sealed the seconds that are to come.
 TEST(AStepBack, TakesAHostWithoutNtpAlongForGood) {

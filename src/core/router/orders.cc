@@ -85,10 +85,13 @@ void Orders::on_message(RouterId from, const pb::Signed& envelope, Shift moved) 
   auto order = read(envelope);
   if (!order) return counters_.count(Reject::kMalformed);
   const Place place = place_of(*order);
-  // One neighbour's word may date an order that could not be taken without, but must end no `avoid`.
+  // One neighbour's word may date an order that could not be taken without, but must end no `avoid` that the
+  // order would not have ended had the mesh never stepped.
   const auto avoid = latest_.find({order->subject, pb::Order::AVOID});
-  const bool may_end_one = avoid != latest_.end() && is_in_its_time(avoid->second);
-  if (is_ahead(*order) && !may_end_one && could_have_moved(*order, moved)) order->moved = moved;
+  const bool may_end_one =
+      avoid != latest_.end() && is_in_its_time(avoid->second) && moved < avoid->second.moved - Clock::kTolerance;
+  if (is_ahead(*order) && could_have_moved(*order, moved) && (!may_end_one || is_vouched_for(*order, from, moved)))
+    order->moved = moved;
   const auto refusal = take(*order, from);
   // The neighbour may already have the operator.pub that disowns the later one, and it sends this only once.
   if (refusal == Refusal::kReplaced && is_signed(*order)) shelve(*order);

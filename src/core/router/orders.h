@@ -13,6 +13,7 @@
 #pragma once
 
 #include "link/links.h"
+#include "link/timekeeper.h"
 #include "verdict/ledger.h"
 
 namespace tallymesh {
@@ -67,7 +68,7 @@ class Orders {
   std::vector<const Order*> left_out() const;
   void open(RouterId neighbor);
   void on_message(RouterId from, const pb::Signed& envelope, Shift moved);
-  void on_step(Shift by);
+  void on_step(link::Step step);
   // Sends what is owed, and follows a step of the clock.
   void poll();
   // Once a second, before the penalty's review. Tells the listener what has begun and ended.
@@ -115,6 +116,8 @@ class Orders {
   void store_move(const Order& order);
   void move(Order& order, Shift by);
   bool could_have_moved(const Order& order, Shift moved) const;
+  bool are_credible(size_t neighbors) const;
+  bool is_vouched_for(const Order& order, RouterId from, Shift moved);
   void hear_of_move(Order& order, RouterId from, Shift moved);
 
   // In orders_shelf.cc.
@@ -133,6 +136,8 @@ class Orders {
   Listener& listener_;
   std::map<Place, Order> latest_;
   std::map<Route, std::map<std::string, Order>> shelf_;  // by subject and key on the disk: the oldest first
+  // Orders that are dated ahead and would end an `avoid`, with their moves, as each neighbour has sent them.
+  std::map<Place, std::map<RouterId, std::pair<std::string, Shift>>> offered_;
   std::set<Place> untold_;
   MeshTime avoided_as_of_ = clock_.mesh();
   MeshTime reviewed_ = clock_.mesh();

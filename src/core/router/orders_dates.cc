@@ -65,10 +65,17 @@ void Orders::move(Order& order, Shift by) {
 }
 
 // In doubt an order runs longer, and not shorter. But none comes back that was seen to end.
-void Orders::on_step(Shift by) {
+void Orders::on_step(link::Step step) {
+  const Shift by = step.shift;
+  offered_.clear();
   for (auto& [place, order] : latest_) {
     order.moved_at.clear();
     order.is_shortened = false;
+    // It joins routers whose steps were not its own. If its time stays, so do the dates that are by that time.
+    if (std::chrono::abs(step.by - by) > Clock::kTolerance) {
+      if (order.is_timed && std::chrono::abs(step.by) <= Clock::kTolerance) continue;
+      order.is_timed = false;
+    }
     const bool is_ahead_anyway = order.issued() + by > clock_.mesh();
     const bool seems_moved = clock_.readings_of(order.issued(), clock_.shift() - by).latest != order.issued();
     if (order.is_timed || (seems_moved && !is_ahead_anyway && (by < 0s || order.began))) move(order, by);
@@ -81,12 +88,22 @@ bool Orders::could_have_moved(const Order& order, Shift moved) const {
 
 // Nobody signs a move. So it takes more than f neighbours, or all that there are, to change a date that has been of
 // use.
+bool Orders::are_credible(size_t neighbors) const {
+  return neighbors > self_.certificate.max_compromised || neighbors == links_.all().size();
+}
+
+bool Orders::is_vouched_for(const Order& order, RouterId from, Shift moved) {
+  if (!is_signed(order)) return false;
+  auto& offers = offered_[place_of(order)];
+  const auto& offer = offers[from] = {order.envelope.body(), moved};
+  return are_credible(std::ranges::count_if(offers, [&](const auto& one) { return one.second == offer; }));
+}
+
 void Orders::hear_of_move(Order& order, RouterId from, Shift moved) {
   if (order.is_timed || !could_have_moved(order, moved)) return;
   order.moved_at[from] = moved;
   const size_t agreeing = std::ranges::count_if(order.moved_at, [&](const auto& one) { return one.second == moved; });
-  const bool is_credible = agreeing > self_.certificate.max_compromised || agreeing == links_.all().size();
-  if (moved == order.moved || !(is_credible || (is_ahead(order) && !order.is_from_disk))) return;
+  if (moved == order.moved || !(are_credible(agreeing) || (is_ahead(order) && !order.is_from_disk))) return;
   // Once for each step, or two dates could chase each other round a ring.
   if (moved < order.moved && std::exchange(order.is_shortened, true)) return;
   move(order, moved - order.moved);
