@@ -10,6 +10,7 @@ Declarations sign their shift, and the book of probations stores it. The operato
 It is sure of the move if it saw the order arrive new, or end, and [its time has changed with its shift](bugs/shift-ends-an-avoid.md). It sends the move with the order, for routers that were not there.
 
 Nobody signs that move. More than `f` neighbours, or all, must agree on it, with one exception: one is enough for an order that is dated ahead, and that the router could not take at all without. That ends no `avoid` in force, unless [it would have without the steps](bugs/cut-off-routers-miss-an-undo.md).
+`ALiar.ChangesNoAvoidByAMoveNorEndsItWithAnOrderThatIsDatedAhead` guards that.
 So a liar that holds such an order of the operator's, unreplaced, can choose when it runs at routers that lack it. Before, it could have it run at its date. It can also tell a router with an empty disk that such an order has ended, and is believed unless more than `f` neighbours say otherwise.
 
 | option | why not |

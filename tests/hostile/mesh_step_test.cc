@@ -127,6 +127,15 @@ TEST(AStepAheadAndBack, KeepsNoOrderOfTheTimeBetweenFromRoutersThatWereCutOff) {
   for (const char* router : {"c", "z"}) EXPECT_EQ(mesh.order_left_at(router), 0) << router;
 }
 
+TEST(AStepAheadAndBack, LeavesAnOrderItsLengthAtAnIngressThatSawOnlyTheFirst) {
+  SteppingMesh mesh(100,
+                    "{at_s: 65, crash: [a], for_s: 65},"
+                    "{at_s: 85, clock_step: {routers: [a, b, x, y, c, z], by_ms: -100000}}");
+  ASSERT_EQ(mesh.hand(mesh.order(pb::Order::AVOID, "x", 200s)), "");
+  mesh.run.run_until(152s);
+  EXPECT_NEAR(mesh.order_left_at("a"), 50, 1.5);
+}
+
 // The others boot with a wrong time, and step back to the one that the ingress has kept. It then takes only their
 // shift.
 TEST(AStepThatUndoesABoot, LeavesAnOrderItsLengthAtAnIngressThatWasCutOff) {

@@ -228,6 +228,34 @@ TEST(AnOrderThatARouterHasSignedItself, IsRejectedByItsNeighbours) {
   EXPECT_THAT(run.router("m1").status(Router::Detail::kBrief).orders(), testing::IsEmpty());
 }
 
+TEST(ALiar, ChangesNoAvoidByAMoveNorEndsItWithAnOrderThatIsDatedAhead) {
+  RogueRun run("m2", Arena());
+  const scenario::Plan plan(Arena().scenario());
+  run.wait(2s);
+  const auto signed_order = [&](Duration ahead, Duration lasts) {
+    pb::Order order;
+    order.add_routers(number(id("m4")));
+    order.add_names("m4");
+    order.set_issued_ms(1000 * (run.router("m1").status(Router::Detail::kBrief).mesh_time() + seconds(ahead)));
+    order.set_lasts_s(lasts / 1s);
+    return wire::sign(order, plan.operator_key());
+  };
+  const pb::Signed avoid = signed_order(-2min, 1h);  // too old for any router to be sure of its date
+  ASSERT_EQ(run.router("m1").submit_order(avoid), "");
+  run.wait(1s);
+  for (const pb::Signed& order : {avoid, signed_order(1h, 0s)}) {
+    for (const int moved_s : {-7200, -7200, -3600, 100, 0}) {
+      pb::Control message;
+      *message.mutable_order() = order;
+      message.set_order_moved_s(moved_s);
+      run.act([&](Scene& scene) { scene.broadcast(message); });
+      const pb::Status status = run.router("m1").status(Router::Detail::kBrief);
+      ASSERT_EQ(status.orders_size(), 1) << moved_s;
+      EXPECT_NEAR(status.orders(0).remaining_s(), 3479, 3) << moved_s;
+    }
+  }
+}
+
 TEST(AVerdictWithoutBlame, ShowsItsTimeLeftAndNoRouterShowsMoreThanItsAuthor) {
   OrderedMesh mesh(kThreeQuickCuts);
   mesh.run.run_until(100s);

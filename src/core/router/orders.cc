@@ -81,22 +81,16 @@ std::optional<Orders::Refusal> Orders::submit(const pb::Signed& envelope) {
   return take(std::move(*order), self_.id());
 }
 
-void Orders::on_message(RouterId from, const pb::Signed& envelope, Shift moved) {
+void Orders::on_message(RouterId from, const pb::Signed& envelope, std::optional<Shift> moved) {
   auto order = read(envelope);
   if (!order) return counters_.count(Reject::kMalformed);
   const Place place = place_of(*order);
-  // One neighbour's word may date an order that could not be taken without, but must end no `avoid` that the
-  // order would not have ended had the mesh never stepped.
-  const auto avoid = latest_.find({order->subject, pb::Order::AVOID});
-  const bool may_end_one =
-      avoid != latest_.end() && is_in_its_time(avoid->second) && moved < avoid->second.moved - Clock::kTolerance;
-  if (is_ahead(*order) && could_have_moved(*order, moved) && (!may_end_one || is_vouched_for(*order, from, moved)))
-    order->moved = moved;
+  if (moved && is_ahead(*order) && may_take_as_moved(*order, from, *moved)) order->moved = *moved;
   const auto refusal = take(*order, from);
   // The neighbour may already have the operator.pub that disowns the later one, and it sends this only once.
   if (refusal == Refusal::kReplaced && is_signed(*order)) shelve(*order);
   if (refusal) counters_.count(refusal == Refusal::kBadSignature ? Reject::kBadSignature : Reject::kOutOfWindow);
-  if (!refusal) hear_of_move(latest_.at(place), from, moved);
+  if (!refusal && moved) hear_of_move(latest_.at(place), from, *moved);
 }
 
 // One that is dated ahead would outrank all that the operator signs until then. A router that is starting cannot tell.
@@ -171,7 +165,8 @@ void Orders::poll() {
     for (; !subjects.empty() && link->has_room(); subjects.erase(subjects.begin())) {
       const Order& order = latest_.at(*subjects.begin());
       *message.mutable_order() = order.envelope;
-      message.set_order_moved_s(order.moved.count());
+      message.clear_order_moved_s();
+      if (order.has_moved) message.set_order_moved_s(order.moved.count());
       links_.send(neighbor, message);
     }
   }

@@ -27,8 +27,9 @@ class Orders {
     Instant taken;                  // by this start
     std::optional<MeshTime> began;  // here. It is on the disk too, until the order is seen to end
     bool is_from_disk = false;
-    Shift moved{};          // its date. It is on the disk too
-    bool is_timed = false;  // this start has seen it begin or end at its date, so that date is by the present clock
+    Shift moved{};           // its date. It is on the disk too
+    bool has_moved = false;  // though the moves may add up to nothing
+    bool is_timed = false;   // this start has seen it begin or end at its date, so that date is by the present clock
     std::map<RouterId, Shift> moved_at;  // what neighbours say, since the last step
     bool is_shortened = false;           // on their word, likewise
 
@@ -67,7 +68,7 @@ class Orders {
   // Those that would count, but that operator.pub neither lists nor disowns.
   std::vector<const Order*> left_out() const;
   void open(RouterId neighbor);
-  void on_message(RouterId from, const pb::Signed& envelope, Shift moved);
+  void on_message(RouterId from, const pb::Signed& envelope, std::optional<Shift> moved);
   void on_step(link::Step step);
   // Sends what is owed, and follows a step of the clock.
   void poll();
@@ -113,11 +114,11 @@ class Orders {
   static void load_dates(Order& order, const std::map<std::string, std::string>& stored);
   void note_beginning_or_end(Order& order);
   void store_beginning(const Order& order);
-  void store_move(const Order& order);
+  void store_move(Order& order);
   void move(Order& order, Shift by);
   bool could_have_moved(const Order& order, Shift moved) const;
   bool are_credible(size_t neighbors) const;
-  bool is_vouched_for(const Order& order, RouterId from, Shift moved);
+  bool may_take_as_moved(const Order& order, RouterId from, Shift moved);
   void hear_of_move(Order& order, RouterId from, Shift moved);
 
   // In orders_shelf.cc.

@@ -36,14 +36,17 @@ std::optional<int64_t> number_in(std::string_view entry, const Orders::Order& or
 
 void Orders::load_dates(Order& order, const std::map<std::string, std::string>& stored) {
   if (const auto began_ms = number_in(kBegan, order, stored)) order.began = MeshTime(*began_ms * 1ms);
-  order.moved = limits::shift_of(number_in(kMoved, order, stored).value_or(0));
+  const auto moved_s = number_in(kMoved, order, stored);
+  order.has_moved = moved_s.has_value();
+  order.moved = limits::shift_of(moved_s.value_or(0));
 }
 
 void Orders::store_beginning(const Order& order) {
   ledger_.store_aside(key_of(kBegan, order), order.began ? text_of(order, order.began->time_since_epoch() / 1ms) : "");
 }
 
-void Orders::store_move(const Order& order) {
+void Orders::store_move(Order& order) {
+  order.has_moved = true;
   ledger_.store_aside(key_of(kMoved, order), text_of(order, order.moved.count()));
 }
 
@@ -83,7 +86,7 @@ void Orders::on_step(link::Step step) {
 }
 
 bool Orders::could_have_moved(const Order& order, Shift moved) const {
-  return moved != 0s && order.issued() - order.moved + moved <= clock_.mesh() + kLargestLead;
+  return order.issued() - order.moved + moved <= clock_.mesh() + kLargestLead;
 }
 
 // Nobody signs a move. So it takes more than f neighbours, or all that there are, to change a date that has been of
@@ -92,7 +95,13 @@ bool Orders::are_credible(size_t neighbors) const {
   return neighbors > self_.certificate.max_compromised || neighbors == links_.all().size();
 }
 
-bool Orders::is_vouched_for(const Order& order, RouterId from, Shift moved) {
+// One neighbour's word may date an order that could not be taken without, but must end no `avoid` that the order would
+// not have ended had the mesh never stepped.
+bool Orders::may_take_as_moved(const Order& order, RouterId from, Shift moved) {
+  if (!could_have_moved(order, moved)) return false;
+  const auto avoid = latest_.find({order.subject, pb::Order::AVOID});
+  if (avoid == latest_.end() || !is_in_its_time(avoid->second)) return true;
+  if (moved >= avoid->second.moved - Clock::kTolerance) return true;
   if (!is_signed(order)) return false;
   auto& offers = offered_[place_of(order)];
   const auto& offer = offers[from] = {order.envelope.body(), moved};
