@@ -1,7 +1,7 @@
 # overcertified-link: a link that is certified for more than it carries becomes `lossy`
 
 **State:** impossible.
-**Known issue:** A full link whose certified capacity is more than its wire carries becomes `lossy`, though both its routers are correct: certify less, or nothing.
+**Known issue:** A full link whose certified capacity is more than its wire carries, even for a second or two, becomes `lossy`, though both its routers are correct: certify less, or nothing.
 
 **How it showed.** docs/limits.md admitted it, and the test below shows it.
 
