@@ -50,8 +50,10 @@ Now the downstream end counts what it cannot date. Each such packet of a sound s
 **Faults.** A packet that waited through a failure or a standstill may be of any age, or of the upstream end's last boot. So the comparison is left out near those, and in a shortage of CPU.
 Away from them an undated packet of a sound segment is a debit in any case. A forger that resets a link to stay near a failure is excluded for that.
 
-**What it allows.** A packet that is missing with an excuse, such as overflow, covers one forgery in each of up to three summaries. The egress refuses those, so they cost only room on links.
-The upstream end's own overflow is not taken off what it sent, as that figure includes packets that were given up and may have arrived.
+**Overflow.** At first a packet that was missing with an excuse covered one forgery in each of up to three summaries. That was thought to cost only room on links, but [the room is the victim's](bugs/overflow-covers-forgeries.md).
+Now undated packets that no debit or credit accounts for are a strike.
+
+**Second reader.** Another checked the tests that this change edited or deleted, and found them as strict, but for those of rules that are gone. It found no way, by reading, to make correct routers contradict each other.
 
 **Tests.** `tests/hostile/dates_test.cc`. Without the comparison, three of its tests of forgers fail. Without the exceptions for faults, `UndatedPacketsAfterAPause.CostASoundSegmentNothing` does.
 

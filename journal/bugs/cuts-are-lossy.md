@@ -31,6 +31,7 @@ On later code, cuts of 0.85 to 1.05 s gave `lossy` in none of 90 simulations at 
 A tester found that stricter: the old case must now pass every check, and the search adds a harder one with the same limit.
 
 Since packets are [dated where their segment begins](../dates.md), a long link has time for its repairs. Cuts of 0.75 to 1.2 s gave `lossy` in none of 100 simulations at 50 ms, none at 100 ms, 4 at 150 ms and 30 at 250 ms. So 100 ms must now hold, and the search is at 250 ms.
+A second reader found that stricter: twelve seeds at 100 ms must now pass every check, and the search has the same limit.
 
 **Tried.** [A debit in or just before an interval with an outage](cuts-are-lossy.patch) gives `unstable`, with the same weight and probation. At 250 ms, 4 seeds of 30 still had a `lossy` segment.
 All four were for 1% of a minute's packets, reached in an interval with no outage in it or after it. Why packets are lost there was not traced: a cut that fails no link would explain it. It is not kept.

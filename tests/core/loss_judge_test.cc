@@ -72,6 +72,17 @@ TEST_F(ALossJudge, GivesAStrikeForOnePacketThatNothingExplains) {
   EXPECT_EQ(judge_alone(traffic), strike_);
 }
 
+TEST_F(ALossJudge, GivesAStrikeForUndatedPacketsThatOnlyOverflowCouldAccountFor) {
+  const auto with_undated = [&](uint64_t packets) { return offences_in(again().on_undated(packets, 9000 + packets)); };
+  const Traffic traffic{.lost = 1000, .in_own_queue = 500, .in_outage = 2, .pleas = {.declared = 495}};
+  std::ignore = next(traffic);
+  EXPECT_EQ(with_undated(1000), none_);  // it is yet to be judged
+  compare(again(), traffic);
+  EXPECT_EQ(with_undated(5), none_);
+  EXPECT_EQ(with_undated(6), strike_);
+  EXPECT_EQ(with_undated(1010), Offences{Offence::kSurplus});
+}
+
 TEST_F(ALossJudge, TakesNoOverflowForAPacketWithinItsFloor) {
   EXPECT_EQ(judge({.lost = 1, .pleas = {.declared = 9, .undeclared = 9}, .guaranteed = 1}), strike_);
   EXPECT_EQ(last().debit, 1);

@@ -153,6 +153,30 @@ TEST(ARouterThatInventsUndatedPackets, IsExcludedFromASegmentThatNobodyUses) {
   }
 }
 
+// The traffic of h overflows the link from b to x, so many packets of the segment b, x, c are missing with an excuse.
+// x adds forgeries in the name of a, which take a's share of the link from c to d.
+TEST(ARouterThatInventsUndatedPackets, IsExcludedThoughMorePacketsOverflowInItsSegment) {
+  const std::string thin = "cost: 10, delay_ms: 5, capacity_mbps: 2";
+  Sketch map;
+  map.line({"a", "b", "h"}).line({"b", "x"}, thin).line({"x", "c"}).line({"c", "d"}, thin);
+  RogueRun run(map.route({"x"}), map.scenario(1, R"(
+duration_s: 40
+protocol: {k: 1, max_compromised: 1}
+traffic:
+  pps_per_router: 0
+  streams: [{name: acme, from: a, to: d, pps: 50, size: 1000}, {name: hog, from: h, to: c, pps: 2000, size: 200}])"));
+  run.on_transit = [&](Scene& scene, const wire::Packet& packet) {
+    if (packet.stamp.route.ingress() != map["a"]) return true;
+    Buffer junk(packet.bytes.begin(), packet.bytes.end());
+    junk.back() ^= 1;
+    Buffer frames;
+    wire::put_frame(frames, junk, with_earlier_dates(wire::kVoidDate));
+    for (int copy = 0; copy < 10; ++copy) scene.router.send_unshaped(map["c"], frames);
+    return true;
+  };
+  EXPECT_THAT(run.finish().verdicts(), are_some_and_all_hold(":x"));
+}
+
 // The stamp is all that a liar outside a segment can choose. Here its time wraps.
 TEST(AnIngressWhoseStampsAreHalfTheirRangeAway, MakesNoUndatedPacketsInASoundSegment) {
   Sketch map;
@@ -184,6 +208,20 @@ TEST(UndatedPacketsAfterAPause, CostASoundSegmentNothing) {
         const Outcome outcome = play(with_full_packets(line_of_twelve(40), "events: [" + events + "]"));
         EXPECT_THAT(outcome.verdicts(), testing::IsEmpty()) << events;
       }
+    }
+  }
+}
+
+// What the holder sends on is undated in the segments before it, and may be of a router's last boot.
+TEST(AHolderBesideARestart, FramesNoOne) {
+  for (const int restarted : {0, 3, 4, 6, 7}) {
+    for (const int delay_ms : {1900, 12'000}) {
+      const std::string events = fmt::format(
+          "events: [{{at_s: 6, attack: {{routers: [r5], action: delay, delay_ms: {}, rate: 0.5, cover: wire}}}}, "
+          "{{at_s: 12, crash: [r{}], for_s: 0.5}}]",
+          delay_ms, restarted);
+      const Outcome outcome(sim::Simulation(with_full_packets(line_of_twelve(5), events)).finish());
+      EXPECT_THAT(sound_exclusions(outcome), testing::IsEmpty()) << events;
     }
   }
 }

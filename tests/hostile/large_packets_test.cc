@@ -1,9 +1,6 @@
 // On a route of over eight routers a full-sized packet outgrows a datagram. Reordering and delay give no verdict, so
 // they must lose nothing there either.
-#include <fmt/format.h>
-#include <gmock/gmock.h>
-
-#include "attack/rogue.h"
+#include "hostile/sketch.h"
 
 namespace tallymesh::attack {
 namespace {
@@ -64,6 +61,22 @@ INSTANTIATE_TEST_SUITE_P(InTwoDatagrams, ARouterThatOnlyReorders, testing::Value
 
 TEST(ARouterThatHoldsFortyMegabytesOfFullPackets, DestroysNone) {
   EXPECT_EQ(hold_every_other(line_of_nine(8928, 9000, 12'000, 2), false, 800ms).loss_since(0), 0);
+}
+
+TEST(AnIngressOfFullPacketsOnALongRoute, SaysWhatShareOfThemAFullLinkLoses) {
+  Sketch map;
+  for (int at = 1; at < 11; ++at)
+    map.line({nth("r", at - 1), nth("r", at)},
+             at == 7 ? "cost: 1, delay_ms: 1, capacity_mbps: 8" : "cost: 1, delay_ms: 1");
+  sim::Simulation run(map.scenario(1, R"(
+duration_s: 20
+network: {datagram_bytes: 1472}
+traffic: {pps_per_router: 0, streams: [{name: acme, from: r0, to: r10, pps: 900, size: 1400}]})"));
+  run.run_until(18s);
+  const pb::Status status = run.router("r0")->status();
+  const double lost = loss_between(Outcome(run.finish()), 8, 18);
+  ASSERT_GT(lost, 0.1);
+  EXPECT_NEAR(status.recent_lost() / status.recent_packets(), lost, 0.06);
 }
 
 // With the route's header they are too long for a frame's short form.

@@ -46,9 +46,8 @@ class LossJudge {
 
   // Both ends have counted all of it. It stays open if an inner router must first declare itself congested.
   [[nodiscard]] Judgement on_summaries(const pb::Summary& ours, const pb::Summary& theirs, Pleas pleas) &&;
-  // The far end has had undated packets. With them, so many packets came out: see `with_undated` in
-  // wire/messages.proto.
-  [[nodiscard]] Judgement on_undated(uint64_t came_out) &&;
+  // The far end has had so many undated packets, and `came_out` is its `with_undated`: see wire/messages.proto.
+  [[nodiscard]] Judgement on_undated(uint64_t undated, uint64_t came_out) &&;
   // So many packets count as lost, with no allowance.
   [[nodiscard]] Judgement on_loss(int64_t packets) &&;
   // No answer has come, although an opening must have arrived.

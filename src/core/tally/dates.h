@@ -5,7 +5,7 @@
 // loss to excuse: the far end of a segment that took too long leaves the packet uncounted, and sends it on.
 //
 // Such a packet is undated. An invented one could pose as that, so the far end counts these too, by its own clock. In a
-// sound segment each was counted out and is missing, so they never outnumber the missing.
+// sound segment each was counted out and is missing, so they never outnumber the missing that did not overflow.
 #pragma once
 
 #include "base/limits.h"

@@ -76,6 +76,7 @@ pb::Sample Sample::for_opening() const {
   uint64_t packets = 0;
   for (const Entry& entry : entries_) packets += entry.undated;
   if (packets == 0) return sample;
+  sample.set_undated(packets);
   for (const Entry& entry : origins_) packets += entry.arrived.packets();
   sample.set_with_undated(packets);
   return sample;
