@@ -22,3 +22,5 @@ It held with 7.1 s on its own seed (the first 60 s), and with 5.4 s on seed 7, w
 **The sound `lossy` segments** were not traced. Seed 7 gave 164 at d0ea2076, and none in that run, after detours had become [shared](../few-routes.md). That fits [lossy-hubs](lossy-hubs.md): hundreds of new segments on links too thin for their summaries.
 
 **What no fix can do.** A dropper that keeps the order looks in every packet like the honest queue of `stay-home`, whose stream must not be split. `ADropperThatKeepsTheOrderOfAQueue.IsLeftByAVictimThatFitsNoOtherWay` is expected to fail.
+
+**A lead.** A second reader saw smaller victims stay too, for all 115 s of a simulation. The dropper took a few percent of every customer's packets and declared itself `congested`. Its 14 links made the guaranteed rate small, and the only other way had little or no room. It was not traced.

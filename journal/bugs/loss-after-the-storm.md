@@ -38,3 +38,5 @@ Tried again, only for egresses with no rescued customer: 1 of 8 seeds missed, wi
 **What is left.** The gain is uncertain: the two later rows differ about as much as the first and the last. The misses were not traced. The test's ceiling is 14%, twice the worst, where it was 25%. Large meshes keep the old rule, as it has not been measured in them.
 
 **Cost.** A dropper that keeps the order of a queue, and spares nobody, gets its victim back if the detour loses more.
+
+**Second reader.** Some 140 simulated droppers that plead congestion and spare nobody ran with the rule and without it, beside thin and full detours. None kept a victim only with the rule, but few reached it: in those the harm lasted up to 9 s longer. The cost above follows from the code, and was not seen.

@@ -73,7 +73,7 @@ duration_s: 20
 network: {datagram_bytes: 1472}
 traffic: {pps_per_router: 0, streams: [{name: acme, from: r0, to: r10, pps: 900, size: 1400}]})"));
   run.run_until(18s);
-  const pb::Status status = run.router("r0")->status();
+  const pb::Status status = run.router("r0")->status(Router::Detail::kFull);
   const double lost = loss_between(Outcome(run.finish()), 8, 18);
   ASSERT_GT(lost, 0.1);
   EXPECT_NEAR(status.recent_lost() / status.recent_packets(), lost, 0.06);
