@@ -25,4 +25,4 @@ Suspects outlasted one restart of the ingress in three runs. A second restart 15
 
 **In random runs.** In seeds 2379037429 and 2379033519 traffic that loses much on thin detours takes a router that is `lossy` for relief, and is harmed there again and again. Both hold with ten times the traffic on links that are sized to it.
 
-**Unfinished.** A patch that mends part of this, with its numbers, is on [another page](between-two-attackers.md#unfinished-no-return-after-wilful-harm).
+**Unfinished.** A patch that mends part of this, with its numbers, is on [another page](between-two-attackers.md#unfinished-rules-for-three-other-bugs).

@@ -29,14 +29,25 @@ That test is now [a count over seeds](../seeds.md), with the scenario's line in 
 
 **Tried later.** Each harm began the pause of all the egress's suspects, so that a victim could not go from one to the other: 21 of 100 seeds failed, against 27. That may be chance, and it is not kept.
 
-## Unfinished: no return after wilful harm
+## Wilful harm
 
-[The patch](between-two-attackers.patch) is against 2a65bbd7, and has its tests and its text for the guides. After harm that no fault causes (packets altered, forged, doubled or reordered), starving traffic does not go back,
-a route that has done no harm is not left for one of the spoiled route's routers, and that route counts as a suspect. It also has a rule for each of three other bugs.
+Traces of failing seeds showed three causes. Starving traffic went back after its pause, and at once to routers that were merely on a spoiled route. A route that had done no harm was left for one through an attacker, which had fewer suspects.
+And the search went round and round the attackers' short routes. [Three rules for harm that no fault causes](../wilful-harm.md) mend those. Together with the rules below, 4 of 36 seeds failed, against 11.
+
+In those four, both attackers in a row swap packets within milliseconds of each other. The second swap seems to undo the first, which was not proved.
+Attackers that only drop and reset are not hindered, as a bad wire does the same.
+
+**Test.** `AVictimWhosePacketsWereReordered`, and the tests of `Steering` that call `harm_wilfully`.
+
+**A second reader** found that a route's case, which can last a day, made all its later trouble wilful, even after a pardon or `tally clear`. Now only trouble within 20 s of such harm is.
+`AnInquest.TakesNoLaterTroubleForWilfulBecauseTheRouteOnceReorderedPackets` shows it.
+
+## Unfinished: rules for three other bugs
+
+[The patch](between-two-attackers.patch) has their code and tests. "After" also has the rules for wilful harm, and "before" has neither.
 
 | simulated | before | after |
 |---|---|---|
-| this scenario: seeds that fail | 11 of 36 | 4 of 36 |
 | [home-through-the-unstable](home-through-the-unstable.md): from the first harm to the last, mean of nine seeds | 62 s | 41 s |
 | [back-to-the-excluded](back-to-the-excluded.md), beside a way for under a tenth: the same, on six seeds | to the end | 13 to 18 s |
 | [thin-victim-comes-home](thin-victim-comes-home.md), beside a busy customer: seeds with harm for over 60 s | 11 of 18 | 6 of 200 |
@@ -44,8 +55,11 @@ a route that has done no harm is not left for one of the spoiled route's routers
 | `calm-after-storm`: mean `settled_loss` of nine seeds | 2.1% | 1.7% |
 | `fuzz-62`: seeds with a stream out | 1 of 36 | 3 of 36 |
 
-To bar only suspects of level 1 or more gave nothing (11 of 30): reordering cannot be traced, so the attackers are merely on the route.
-In the four seeds that are left, both attackers in a row swap packets within milliseconds of each other. The second swap seems to undo the first, which was not proved.
+**Why they are not in the router.** The second reader saw in the code that each also acts where there is no attacker. That was not measured.
 
-**Why it is not in the router.** The marginal tests counted three stray failures, where two are allowed: `fuzz-62` on seeds 1 and 3, and `seed-3129008313` on seed 3. That may be chance, and was not traced.
-That build, like the last row's, also had [the new order of probes](silent-dropper-keeps-a-trickle.md), which the patch lacks. The next step is to run those tests with the patch as it is.
+- Without the rule for 90%, traffic keeps off a suspect that is `lossy` or `unstable` for an honest fault, whatever it loses on its detour. In the patch's own test the victim loses 92%, in place of 2%.
+- One more failure of an honest link that is `unstable` makes suspects of its ends, and starving traffic then stays away.
+- After a restart, every honest queue that was in doubt is a suspect for up to 30 s.
+
+The rule for a thin victim beside a busy customer only moves traffic to where there is room, and is the one to try first.
+A build with all of these and [the new order of probes](silent-dropper-keeps-a-trickle.md) had three stray failures in the marginal tests, where two are allowed: `fuzz-62` on seeds 1 and 3, and `seed-3129008313` on seed 3.

@@ -42,4 +42,4 @@ Neither is kept. The first by itself is the lead.
 
 A second reader found that nothing then bounded how often the scenario fails on other seeds, or checked their blame. `Fuzz.AVictimSeldomStaysWithAnAttackerThatIsUnstable` does, with the same record of 6 in 700.
 
-**Unfinished.** A patch that mends part of this, with its numbers, is on [another page](between-two-attackers.md#unfinished-no-return-after-wilful-harm).
+**Unfinished.** A patch that mends part of this, with its numbers, is on [another page](between-two-attackers.md#unfinished-rules-for-three-other-bugs).

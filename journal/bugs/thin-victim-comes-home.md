@@ -30,4 +30,4 @@ With one restart of the ingress it lasted 85 to 108 s.
 
 **Later.** The victim no longer returns after ten minutes, unless [copies have passed](../suspicion.md). Two more rules on that page mend both tests of `AThinVictim`, and are not yet in the router.
 
-**Unfinished.** A patch that mends part of this, with its numbers, is on [another page](between-two-attackers.md#unfinished-no-return-after-wilful-harm).
+**Unfinished.** A patch that mends part of this, with its numbers, is on [another page](between-two-attackers.md#unfinished-rules-for-three-other-bugs).

@@ -64,6 +64,18 @@ TEST(Paths, TakeASegmentWithoutBlameAsALastResortAndABarredOneNever) {
   EXPECT_EQ(tree(line, of({0, 1, 2}), kBarred).route_to(RouterId{2}), Route());
 }
 
+TEST(Paths, StayBarredHoweverManyBarsTheyCross) {
+  Avoid avoid;
+  Route route{RouterId{0}};
+  for (uint16_t next = 1; next < wire::kMaxRoute; ++next) {
+    avoid.add(route.back(), kBarred);
+    avoid.add(route.back(), RouterId{next}, kBarred);
+    route.push_back(RouterId{next});
+    avoid.add(route, kBarred);
+    ASSERT_EQ(avoid.of(route), kBarred) << next;
+  }
+}
+
 TEST(Paths, LeaveEveryWayThatAMergedSegmentStandsFor) {
   Links links = kKite;
   links.push_back({0, 2, 50});

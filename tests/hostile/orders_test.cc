@@ -69,6 +69,24 @@ TEST(AnOrderToAvoid, LeavesTheOnlyWayInUse) {
   EXPECT_EQ(mesh.run.route_of_stream("acme"), mesh.map.route({"a", "b", "x", "c", "z"}));
 }
 
+TEST(AnOrderToAvoid, CutsNobodyOffThoughItNamesEveryRouterAndLinkOfEveryWay) {
+  OrderedMesh mesh;
+  const std::vector<std::vector<std::string>> subjects{{"a"},      {"b"},      {"x"},      {"y"},      {"c"},     {"z"},
+                                                       {"a", "b"}, {"b", "x"}, {"x", "c"}, {"b", "y"}, {"c", "z"}};
+  for (const auto& subject : subjects) ASSERT_EQ(mesh.hand("z", mesh.avoid(subject, 1h)), "");
+  EXPECT_EQ(mesh.run.route_of_stream("acme"), mesh.map.route({"a", "b", "y", "c", "z"}));
+}
+
+TEST(AnOrderToAvoid, GivesWayWhileTheOtherWayIsCut) {
+  OrderedMesh mesh("{at_s: 5, cut: [[y, c]], for_s: 3}");
+  ASSERT_EQ(mesh.hand("z", mesh.avoid({"x"}, 1h)), "");
+  ASSERT_FALSE(mesh.uses_x());
+  mesh.wait(4s);
+  EXPECT_TRUE(mesh.uses_x());
+  mesh.wait(10s);
+  EXPECT_FALSE(mesh.uses_x());
+}
+
 TEST(AnOrderToAvoid, HoldsThoughTheOtherWayHasFlapped) {
   OrderedMesh mesh(
       "{at_s: 5, cut: [[y, c]], for_s: 1.5}, {at_s: 11, cut: [[y, c]], for_s: 1.5}, "
