@@ -12,3 +12,6 @@ To make room, a bar is now 2^62, and every sum of penalties stops there.
 **Test.** `AnOrderToAvoid.HoldsThoughTheOtherWayHasFlapped` and `Steering.AnOrderOutweighsSuspectsWhoseTroubleGoesOnAndOnYetCutsNobodyOff`.
 
 **Cost.** A suspect whose trouble goes on outweighs 32 `lossy` segments, in place of 64. Traffic stays with a dropper for which the only other way is avoided, until the dropper is blamed or the order ends.
+
+**A second reader** saw both tests fail without the fix, and added tests for sums of many bars, for orders on every router and link, and for a cut of the other way.
+By the sums, 128 orders on the routers and links of one route would still bar it. That takes a route of at least 66 routers, and was not run.

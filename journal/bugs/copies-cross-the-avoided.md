@@ -11,3 +11,6 @@
 **Test.** `AnOrderToAvoid.KeepsTheCopiesThatTestAnAccusedRouterAwayToo` and `ASuspectWhoseTimeIsUp.GetsNoMoreCopiesOnceItIsToBeAvoided`.
 
 **Cost.** An accused router that is avoided, or whose other neighbours are, is not convicted by copies while the order stands.
+
+**A second reader** found that the first test passed without the fix: its attacker was convicted before any copy had to cross the avoided router. It now drops and lies, and stays accused.
+Without the fix 35 copies cross the avoided router, and with it none.

@@ -108,7 +108,7 @@ TEST(AnOrderToAvoid, KeepsTheCopiesThatTestAnAccusedRouterAwayToo) {
 duration_s: 20
 protocol: {k: 1, max_compromised: 1}
 traffic: {pps_per_router: 0, streams: [{name: acme, from: a, to: z, pps: 100}]}
-events: [{at_s: 5, attack: {routers: [x], action: alter, rate: 0.1, cover: none}}])"));
+events: [{at_s: 5, attack: {routers: [x], action: drop, rate: 0.1, cover: lie}}])"));
   run.run_until(2s);
   pb::Order order;
   order.set_kind(pb::Order::AVOID);
