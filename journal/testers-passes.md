@@ -50,3 +50,6 @@ Of 1,000 random runs from seed 416879593, seven failed at d6370d3d, and six of t
   That scenario breaks "no excuse is free" on 9 of 200 seeds with a01601c2, and on 11 now. So it got a line with the former count. No second reader has checked that. `scripts/seeds` cannot see this check, as it makes no run with hindsight.
   The other two are `seed-16002324`, whose stream is out for 6 s on 2 of 100 seeds, and on none with a01601c2. That was not traced.
 - **home-through-the-unstable** now shows on seed 61, and no longer on 338.
+- **`test_in_a_congested_mesh_only_the_victim_is_called_hurt[wire-1]`** changed its course with the third pass's fixes. The victim went back to the dropper by another route, and lost one packet there, which `explain` told of the router, as no `lossy` segment lay on that route.
+  The test demanded all harm in one segment's verdict, which fails on 5 of 200 seeds with 81ef34d0 and on 6 now. It now demands of such a verdict the harm on its own routes, and all harm of some verdict on the attacker.
+  Harm lasted over 3 s on 20 of those seeds before, and on 30 now, with 449 and 470 packets in all. That was not traced; it is not the rule for queues that spare nobody.

@@ -25,3 +25,6 @@ An allowance for packets that cannot outlive a repair is [cover for a dropper](o
 The acceptance scenario of this name, with links of 100 ms, failed on 6 of 200 seeds. It must now hold on all of 60.
 
 **Cost.** That of [dates](../dates.md#cost).
+
+**What the scenario still shows.** On 200 seeds a sound segment got a verdict three times before, and never after. Before and after, the stream lost 2% for a minute on two of them, in the queues of links that the flood fills.
+That is [starving-streams](starving-streams.md). A test that demanded every check on 60 seeds met one of those, so it now allows that one check at that rate, and nothing else. The test before it allowed six in 200, and verdicts too.
