@@ -22,7 +22,7 @@ An allowance for packets that cannot outlive a repair is [cover for a dropper](o
 **Fix.** A packet is [dated where its segment begins](../dates.md), so a segment has its whole time however old the packet is, and a long link adds time for repairs.
 
 **Test.** `AnIngressThatSendsOldPacketsOverVeryLongLinks.FramesNoOne`: before, four sound segments and two correct routers became `lossy`. Simulated runs found it.
-The acceptance scenario of this name, with links of 100 ms, failed on 6 of 200 seeds. It must now hold on all of 60.
+The acceptance scenario of this name, with links of 100 ms, failed on 6 of 200 seeds. It must now give no false verdict on any of 60.
 
 **Cost.** That of [dates](../dates.md#cost).
 

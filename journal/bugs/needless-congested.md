@@ -31,7 +31,7 @@ The second also fails with the disk kept. The check counts only the drops since 
 
 **Third fix, since undone in part.** The argument above knew only two choices, a `congested` router or a `lossy` segment. The third is to let the judge say what happened: a router in the segment failed, and packets were lost.
 A router now admits only if its counts or its disk show drops. Those of its first seconds count too: without them, `seed-3129008313` had a sound segment `unstable` on 4 seeds of 40. If a plea for lost counts stays unadmitted, and that router's link has been down since, the judge calls that one segment `unstable`. It does so where it would have called it `lossy`, and for as long, so a dropper gains no time.
-An objector gains nothing, as it is an end of the segment. `AnObjectorToOverflowFromBeforeALostDisk.MakesNoIdleRouterCallItselfCongested` now holds, and `AnAccount.IsUnstableIfAnInnerRouterHasForgottenItsOverflow` is for the judge.
+An objector gains nothing, as it is an end of the segment. `AnObjectorToOverflowFromBeforeALostDisk.MakesNoIdleRouterCallItselfCongested` then held, and `AnAccount.IsUnstableIfAnInnerRouterHasForgottenItsOverflow` is for the judge.
 
 **Its cost.** A router may lose its disk just after it has begun to overflow, before it has admitted that, and never overflow again. The segments that lost packets there are then `unstable` for 10 minutes, where the whole router was `congested` for 5.
 `seed-3129008313`, where an overloaded router comes back with an empty disk, has shown that on one of its seeds.
