@@ -152,6 +152,11 @@ TEST_P(AWireBehindAPolicer, GivesNoVerdictAndIsKeptBusy) {
   EXPECT_GT((1 - loss_between(outcome, 12, 58)) * pps, 0.8 * 280) << "packets a second";
 }
 
+TEST(AWireWithoutACertifiedCapacity, CarriesEverythingSoonAfterAPolicerHasGone) {
+  const Outcome outcome = behind_a_policer(600, 15e3, "delay_ms: 2", /*until=*/40s);
+  known_bug("pace-outlasts-a-fault", [&] { EXPECT_LT(loss_between(outcome, 43, 58), 0.001); });
+}
+
 TEST(ACertifiedWire, CarriesEverythingSoonAfterAPolicerHasGone) {
   const Outcome outcome = behind_a_policer(600, 15e3, "delay_ms: 2, capacity_mbps: 50", /*until=*/40s);
   EXPECT_LT(loss_between(outcome, 43, 58), 0.001);

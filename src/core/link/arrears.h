@@ -23,6 +23,11 @@ struct Round : Progress {
   void add(const Progress& progress);
   // Bytes a second. Amid loss, much of that is repeats, and pieces of trains that stay incomplete.
   double carried() const;
+  // Only small datagrams arrive, and hardly anything of the repairs. That is a filter, which no lower rate would help.
+  bool has_only_scraps() const {
+    const size_t bytes = std::max(received_bytes, arrived_bytes);
+    return static_cast<int64_t>(bytes) < 512 * arrived && repair_bytes > 100 * bytes;
+  }
   // More than a sound wire's burst.
   bool is_losing() const { return lost >= std::max<int64_t>(5, arrived / 9); }
 

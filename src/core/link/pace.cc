@@ -56,7 +56,8 @@ void Pace::judge(Instant now, const Round& round, bool may_begin) {
   const double carried = mean_carried(round);
   lost_since_cut_ = now < settled_at_ || rate_ == 0 ? 0 : std::max<int64_t>(0, lost_since_cut_ + round.lost);
   const bool is_behind = arrears_.falls_behind(round, queue, rise) && carried >= limits::kFullRate * kLeastRate;
-  if (is_behind && (rate_ == 0 ? may_begin : (is_bad_ || has_buffer_) && queue <= kWireQueue)) {
+  if (is_behind &&
+      (rate_ == 0 ? may_begin && !round.has_only_scraps() : (is_bad_ || has_buffer_) && queue <= kWireQueue)) {
     has_buffer_ = queue > 3 * kWireQueue;
     is_bad_ = false;
     slow_down(now, carried, queue);
