@@ -21,3 +21,6 @@ The scenario is near its limit either way, and three seeds are few. The 20 Mbit/
 **Test.** `ADrain.LosesNoPacketThoughItsDetourIsNearlyFull`, and `rolling-upgrade`.
 
 **Cost.** [Busy and thin links reorder](busy-ways-reorder.md), as they did before. Many small ingresses on ways that are just too quiet for a note may still overflow a queue.
+
+**Narrowed.** At first the rule held for every change of the map. `long-flows` then missed its limit on control bytes on seed 119, and `fuzz-85` broke "no excuse is free" on seed 4. Both are runs that changed their course, and were not traced: 81ef34d0 breaks that check on 1 of 200 seeds.
+The rule was undone but for planned work, where the bug had shown: it holds for ten minutes after a route has moved while something was drained. So resends after other changes of the map can still overflow a queue. No tester has tried this.
