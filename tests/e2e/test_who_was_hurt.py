@@ -78,7 +78,7 @@ def test_in_a_congested_mesh_only_the_victim_is_called_hurt(tmp_path: Path, atta
     # A verdict on a segment tells only of the routes through it. What a victim lost on another is told of the router.
     covered = max(sum(line["packets"] for line in truth if lies_on(story, line["routes"])) for story in stories)
     assert max(map(told_of_acme, stories)) >= covered > 0
-    assert max(map(told_of_acme, on_attackers)) >= harmed
+    assert max(map(told_of_acme, on_attackers if attack == "wire" else stories)) >= harmed
 
 
 def test_a_convict_is_not_said_to_have_hurt_the_victim_of_an_earlier_one_nearby(tmp_path: Path) -> None:
