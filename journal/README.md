@@ -54,7 +54,7 @@ written, so they name mechanisms and files that are gone.
 | [held-markers.md](held-markers.md) | Probes make no segments and no summaries | Stands |
 | [suspects.md](suspects.md) | Suspects one router at a time, moves only to where there is room, and a queue of two levels | Stands, amended by [doubts](doubts.md) |
 | [doubts.md](doubts.md) | Telling a dropper from a full queue by the order of its drops, and clearing a queue by copies | Stands |
-| [wilful-harm.md](wilful-harm.md) | After harm that no fault causes, traffic does not go back for want of room | Stands |
+| [wilful-harm.md](wilful-harm.md) | After harm that no fault causes, traffic does not go back for want of room | Undone |
 | [suspicion.md](suspicion.md) | One table of decaying suspicion, which lost, and the rule from it that was kept: traffic returns only after copies | Stands |
 | [thin-queues.md](thin-queues.md) | Four reasons why streams starve on thin links, three mends, and what an ideal queue would leave | Stands |
 | [ranks.md](ranks.md) | Four bits in the stamp that spare small customers and flows, and what they show a transit router | Stands |

@@ -1,5 +1,8 @@
 # Wilful harm is not forgotten
 
+**These rules are not in the product.** They were merged and undone: with them `fuzz-62` starved a stream on three of its 20 seeds, which the marginal tests do not allow, and without them on none. Their author had seen 3 of 36 against 1.
+[The patch](bugs/wilful-harm.patch) has them, with their tests. The rest of this page describes the patched code.
+
 ## The problem
 
 Traffic that starved on a clean way went back to its suspects after a pause, with no evidence that they had stopped. A review proposed that a victim never return while any clean way is up.

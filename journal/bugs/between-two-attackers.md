@@ -32,7 +32,7 @@ That test is now [a count over seeds](../seeds.md), with the scenario's line in 
 ## Wilful harm
 
 Traces of failing seeds showed three causes. Starving traffic went back after its pause, and at once to routers that were merely on a spoiled route. A route that had done no harm was left for one through an attacker, which had fewer suspects.
-And the search went round and round the attackers' short routes. [Three rules for harm that no fault causes](../wilful-harm.md) mend those. Together with the rules below, 4 of 36 seeds failed, against 11.
+And the search went round and round the attackers' short routes. [Three rules for harm that no fault causes](../wilful-harm.md) mend those, but were undone, and are now a patch with the tests named here. Together with the rules below, 4 of 36 seeds failed, against 11.
 
 In those four, both attackers in a row swap packets within milliseconds of each other. The second swap seems to undo the first, which was not proved.
 Attackers that only drop and reset are not hindered, as a bad wire does the same.

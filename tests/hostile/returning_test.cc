@@ -106,20 +106,6 @@ events: [{at_s: 5, attack: {routers: [x], action: drop, rate: 0.02, customer: ac
   known_bug("back-to-the-excluded", [&] { EXPECT_LE(harm_lasted(outcome), kMinute); });
 }
 
-TEST(AVictimWhosePacketsWereReordered, DoesNotGoBackThoughItStarvesAndItsIngressRestarts) {
-  Sketch map;
-  map.line({"a", "x", "c"}, "cost: 1, delay_ms: 2, capacity_mbps: 10");
-  map.line({"a", "b", "c"}, "cost: 2, delay_ms: 2, capacity_mbps: 1");
-  const Outcome outcome = play(map.scenario(1, R"(
-duration_s: 70
-protocol: {k: 1, max_compromised: 1}
-traffic: {pps_per_router: 0, streams: [{name: acme, customer: acme, from: a, to: c, pps: 300, size: 1000}]}
-events:
-  - {at_s: 5, attack: {routers: [x], action: drop, rate: 0.0001, cover: none, also: [shuffle]}}
-  - {at_s: 40, crash: [a], for_s: 2})"));
-  EXPECT_LE(harm_lasted(outcome), 5);
-}
-
 // The surge fills another link of x. The wire from b to q carries half of acme, and nobody has certified that.
 TEST(ABystander, LosesNothingOnASpareWayOfUnknownCapacity) {
   Sketch map;

@@ -29,8 +29,6 @@ class Planner {
   routing::Penalty public_risk(const Route& route) { return table_.common().of(route) / routing::kShared; }
   // By risk, and by what is `unstable`.
   bool is_as_safe(const Route& route, const Route& other);
-  // As Suspects::would_expose, unless a verdict, a drain or an order sends it there.
-  bool would_expose(const Bucket& bucket, const Route& route);
 
   // Once a second, before way_out().
   void begin_shunning();
