@@ -42,6 +42,22 @@ In [another comparison](dates.md) 5bf402fe itself took 1.3 to 1.5 s to exclude, 
 
 Of 1,000 random runs from seed 416879593, seven failed at d6370d3d, and six of those fail with 5bf402fe too. The other, 416880225, has a misrouter that resets its links and is not excluded. Its scenario holds on 24 other seeds, and fails on one of them with 5bf402fe.
 
+## What the third pass's fixes cost
+
+The same method. All six runs held. Exclusion came later and more was lost in each run after the fixes than in any before. That was not traced.
+
+| | 81ef34d0 | dfd4d507 |
+|---|---|---|
+| bypassed, s | 0.77, 1.01, 0.42 | 1.35, 0.92, 0.70 |
+| excluded, s | 0.85, 1.42, 1.01 | 1.95, 1.67, 1.89 |
+| named, s | 2.9, 3.6, 3.0 | 3.9, 3.3, 3.7 |
+| lost | 10.8, 13.5, 12.7% | 16.7, 15.6, 17.4% |
+
+Before the fixes' own testers had mended them, ded7961e excluded in 0.84 to 1.28 s and lost 11 to 16%, against 0.90 to 1.03 s and 13 to 21%. On a disturbed machine 1d616174 took 1.7 to 8.6 s and lost 30 to 47%, against 1.1 to 5.9 s and 9 to 43%. Those twelve runs held too.
+
+Of 1,000 random runs from seed 760705917, six failed at dfd4d507, and all six fail with 81ef34d0. In five, routers sealed nothing at the end. On the scorecard `calm-after-storm` missed on one seed of four, where it had held, and `long-flows` held on all.
+These figures are from before [the rules for wilful harm](wilful-harm.md) were undone.
+
 ## Simulated runs that changed their course
 
 - **`honest-storm`, seed 101,** was out for 3 s in its surge, against a limit of 2. The cause of the new course was two bytes that the clock fix added to every advertisement. They are now left out when the clock is right, and the seed holds again.
