@@ -44,7 +44,9 @@ class Session : public std::enable_shared_from_this<Session> {
   void serve(const ControlServer::Handler& handler) {
     deadline_.async_wait([self = shared_from_this()](std::error_code) { self->socket_.close(); });
     asio::async_read_until(socket_, asio::dynamic_buffer(text_, kLongestRequest), '\n',
-                           [self = shared_from_this(), &handler](std::error_code, size_t) {
+                           [self = shared_from_this(), &handler](std::error_code error, size_t) {
+                             if (error == asio::error::not_found)
+                               return self->reply({{"error", "the request is longer than the limit of 1 MiB"}});
                              answer(handler, self->text_, [self](const Json& json) { self->reply(json); });
                            });
   }

@@ -7,7 +7,6 @@
 
 #include "base/limits.h"
 #include "daemon/customer_sums.h"
-#include "operator/bad_input.h"
 #include "operator/files.h"
 
 namespace tallymesh {
@@ -28,11 +27,7 @@ uint64_t number_of_counts(const fs::path& file) {
 }
 
 // What cannot be read covers no time.
-std::string counts_in(const fs::path& file, uintmax_t size) try {
-  return size <= CustomerFiles::kMostBytes ? read_file(file) : "";
-} catch (const BadInput&) {
-  return "";
-}
+std::string counts_in(const fs::path& file) { return read_file_or_nothing(file, CustomerFiles::kMostBytes); }
 
 void sync_counts(const fs::path& path) try { sync_file(path); } catch (const std::system_error&) {
   // What the disk then loses is a gap.
@@ -132,7 +127,7 @@ CustomerFiles::Answer CustomerFiles::read(std::string_view customer, double sinc
     const uintmax_t size = fs::file_size(file, error);
     auto& [known_size, times] = times_[file];
     if (std::exchange(known_size, size) != size || times.empty() || std::ranges::any_of(times, is_asked_for))
-      times = read_records(counts_in(file, size), add);
+      times = read_records(counts_in(file), add);
     if (!all.empty() && (times.empty() || !times.back().is_open_ended)) all.back().is_open_ended = false;
     all.insert(all.end(), times.begin(), times.end());
   }

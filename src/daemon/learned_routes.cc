@@ -1,7 +1,6 @@
 #include "daemon/learned_routes.h"
 
 #include <asio/post.hpp>
-#include <fstream>
 #include <iterator>
 #include <sstream>
 
@@ -86,7 +85,7 @@ void LearnedRoutes::route(const Egresses& egresses) {
 // A line for each router: its id, its certificate's serial, and its prefixes.
 void LearnedRoutes::read_saved() {
   using Word = std::istream_iterator<std::string>;
-  std::ifstream lines(file_);
+  std::istringstream lines(read_file_or_nothing(file_));
   for (std::string line; std::getline(lines, line);) {
     std::istringstream words(line);
     uint32_t id = 0;

@@ -3,6 +3,7 @@
 #include <asio/post.hpp>
 #include <asio/use_future.hpp>
 #include <fstream>
+#include <sstream>
 
 #include "operator/files.h"
 
@@ -21,7 +22,7 @@ int gravity_of(const pb::Event& event) {
 }  // namespace
 
 VerdictEvents::VerdictEvents(std::filesystem::path file) : file_(std::move(file)) {
-  for (const Json& line : read_json_lines(file_)) {
+  for (const Json& line : json_lines_in(std::istringstream(read_file_or_nothing(file_)))) {
     pb::Event event;
     if (line.value("t", Json()).is_number() && from_json(line, event)) keep(kept_, {event, line["t"]});
   }

@@ -8,6 +8,7 @@
 
 #include "daemon/netlink.h"
 #include "operator/circuits.h"
+#include "operator/files.h"
 #include "wire/signed.h"
 
 namespace tallymesh {
@@ -148,7 +149,7 @@ void Wires::find_indexes(Found& found) {
 
 Wires::Ways Wires::read_ways(const std::filesystem::path& file) {
   Ways ways;
-  std::ifstream lines(file);
+  std::istringstream lines(read_file_or_nothing(file));
   for (std::string line; std::getline(lines, line);) {
     int length = 0;
     std::string neighbor;

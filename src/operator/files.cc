@@ -60,15 +60,26 @@ int checked(long result, const std::string& what) {
   return static_cast<int>(result);
 }
 
-std::string read_file(const std::filesystem::path& file) {
+std::string read_file(const std::filesystem::path& file, size_t most) {
+  const auto require_room = [&](size_t size) {
+    if (size > most) throw BadInput(file, fmt::format("this file is larger than the limit of {} MiB", most >> 20));
+  };
   const Descriptor in(::open(file.c_str(), O_RDONLY | O_CLOEXEC));
+  if (struct stat status = {}; in && ::fstat(in.get(), &status) == 0) require_room(status.st_size);
   std::string contents;
   std::array<char, 4096> block;
   for (ssize_t size = 0; in && (size = ::read(in.get(), block.data(), block.size())) >= 0;) {
     if (size == 0) return contents;
+    require_room(contents.size() + size);  // a pipe or a device tells no size
     contents.append(block.data(), size);
   }
   throw BadInput(file, std::string("cannot read this file: ") + std::strerror(errno));
+}
+
+std::string read_file_or_nothing(const std::filesystem::path& file, size_t most) try {
+  return read_file(file, most);
+} catch (const BadInput&) {
+  return "";
 }
 
 void require_access(const std::filesystem::path& file) {

@@ -33,8 +33,12 @@ class Descriptor {
 // Returns the result of a system call, or throws std::system_error, saying `what` could not be done, if it is negative.
 int checked(long result, const std::string& what);
 
-// Throws BadInput.
-std::string read_file(const std::filesystem::path& file);
+inline constexpr size_t kLargestFile = 256 << 20;
+
+// Throws BadInput, also for a file of more than `most` bytes, a whole number of MiB.
+std::string read_file(const std::filesystem::path& file, size_t most = kLargestFile);
+// For what a router can do without: empty if the file is missing, unreadable or too large.
+std::string read_file_or_nothing(const std::filesystem::path& file, size_t most = kLargestFile);
 
 // Throws std::runtime_error, naming its owner, if the file is there and its permissions keep this process out.
 void require_access(const std::filesystem::path& file);

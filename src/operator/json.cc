@@ -232,9 +232,10 @@ std::string line_for_people(const pb::Event& event, double t) {
 
 std::string json_line(const Json& json) { return json.dump(-1, ' ', false, Json::error_handler_t::replace) + "\n"; }
 
-std::vector<Json> read_json_lines(const std::filesystem::path& file) {
+std::vector<Json> read_json_lines(const std::filesystem::path& file) { return json_lines_in(std::ifstream(file)); }
+
+std::vector<Json> json_lines_in(std::istream&& in) {
   std::vector<Json> rows;
-  std::ifstream in(file);
   for (std::string line; std::getline(in, line);) {
     if (Json row = Json::parse(line, nullptr, false); row.is_object()) rows.push_back(std::move(row));
   }

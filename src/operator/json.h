@@ -33,5 +33,6 @@ std::string json_line(const Json& json);
 
 // Leaves out a line that a crash has torn. A missing file has none.
 std::vector<Json> read_json_lines(const std::filesystem::path& file);
+std::vector<Json> json_lines_in(std::istream&& in);
 
 }  // namespace tallymesh

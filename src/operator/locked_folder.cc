@@ -97,7 +97,8 @@ void LockedFolder::write_record() const {
 
 void LockedFolder::read_record() try {
   const auto leads_out = [](const fs::path& file) { return file.is_absolute() || std::ranges::count(file, "..") > 0; };
-  for (const nlohmann::json& one : nlohmann::json::from_cbor(read_file(record()))) {
+  // A change of any size must be finished.
+  for (const nlohmann::json& one : nlohmann::json::from_cbor(read_file(record(), SIZE_MAX))) {
     Step& step = steps_.emplace_back(Step{one.at("files"), std::nullopt, one.at("owner_only")});
     if (std::ranges::any_of(step.files, leads_out)) throw BadInput(record(), "this is no change of this folder's");
     if (!one.contains("contents")) continue;
