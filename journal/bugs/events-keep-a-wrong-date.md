@@ -9,4 +9,4 @@
 
 **Fix.** None yet. The events in memory and in the file of verdicts would have to move with the host's clock, and `tally watch` tells new events from old by their dates.
 
-**Test.** `tests/finds/reboots/events-keep-a-wrong-date`.
+**Test.** `test_a_verdict_ends_after_it_began_though_the_clocks_have_gone_back` in `test_event_log_open_bugs.py` is expected to fail.

@@ -8,3 +8,6 @@
 **Cause.** Events are written by a thread of their own, so that a slow disk stops no packet. With `batch_ms` they are handed to it only at the end of a turn, and blame is passed on between two turns.
 
 **Tried.** [A patch](events-lost-in-a-crash.patch) hands them over before anything is relayed. On a loaded machine the tester's case still showed, as nothing waits for the writer. A wait would put the events file's disk into the path of blame at every hop.
+
+**Test.** `test_a_verdict_that_was_passed_on_is_in_the_events_when_its_router_crashes` in `test_event_log_open_bugs.py` is expected to fail. It delays the file's writes, so it needs no race, as the tester's script did.
+The next start tells of the verdict, under its own date.

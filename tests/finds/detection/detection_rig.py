@@ -1,4 +1,4 @@
-"""Shared by these scripts. Run them from the project's root."""
+"""Runs a script on the rig of testbed/promises, from the project's root."""
 import json
 import os
 import socket
@@ -8,16 +8,10 @@ import tempfile
 import traceback
 from pathlib import Path
 
-import yaml
-
 BIN = Path(os.environ.get("BIN", "build/bin")).resolve()
 HERE = Path(__file__).resolve().parent
 PROMISES = Path("testbed/promises/promises").resolve()
 CONTROL = "--control" in sys.argv
-
-
-def option(name, default):
-    return next((type(default)(word.split("=")[1]) for word in sys.argv if word.startswith(f"--{name}=")), default)
 
 
 def run(*command):
@@ -103,19 +97,3 @@ def stop_clients(mesh):
     for client in mesh.clients:
         client.terminate()
         client.wait()
-
-
-def lab(folder, scenario):
-    """Plays a scenario on real processes. Returns the folder of its records."""
-    (folder / "scenario.yaml").write_text(yaml.safe_dump(scenario))
-    done = subprocess.run(
-        [BIN / "tally", "lab", "run", folder / "scenario.yaml", "--out", folder / "run"], text=True, capture_output=True
-    )
-    print(done.stdout, flush=True)
-    if done.returncode > 1:
-        raise RuntimeError(done.stderr)
-    return folder / "run"
-
-
-def lines(path):
-    return [json.loads(line) for line in path.read_text().splitlines()]
