@@ -6,6 +6,7 @@ from pathlib import Path
 
 import pytest
 from conviction import VERDICT, await_verdict, convict_x, mesh  # noqa: F401 (a fixture)
+from known_bug import known_bug
 from namespaces import eventually, needs_root, needs_strace
 from plain_mesh import BIN, Mesh, Stream
 
@@ -123,3 +124,19 @@ def test_a_disk_that_is_only_slow_takes_no_link_down(tmp_path):
         (a.state / "store.db").unlink()  # so the next commit takes several syncs, as a checkpoint does
         eventually((a.state / "store.db").exists, "a new file")
         assert a.status()["state"] == "running" and a.events("link_down") == b.events("link_down") == []
+
+
+@needs_strace
+def test_a_disk_that_is_only_slow_takes_no_link_down_while_a_verdict_waits(mesh: Mesh) -> None:  # noqa: F811
+    d = mesh["d"]
+    mesh.start()
+    eventually((d.state / "commits").exists, "the first commit")
+    slowing = "strace -f -o /dev/null -e trace=fsync,fdatasync -e inject=fsync,fdatasync:delay_enter=1200ms"
+    tracer = d.host.start(*slowing.split(), "-p", str(d.process.pid), stderr=subprocess.PIPE)
+    assert b"attached" in tracer.stderr.readline()
+    # So each commit takes several syncs, as a checkpoint does.
+    d.host.start("sh", "-c", f"while touch -c {d.state}/store.db; do sleep 0.1; done")
+    convict_x(mesh)
+    eventually(lambda: d.events("excluded"), "d to hold the verdict", 90)
+    with known_bug("slow-commit-drops-links"):
+        assert d.events("link_down") == []

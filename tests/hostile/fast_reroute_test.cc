@@ -1,5 +1,6 @@
 // Traffic leaves a silent link long before the link is down, and a router that makes up notices gains nothing by it.
 #include "hostile/sketch.h"
+#include "known_bug.h"
 #include "wire/notice.h"
 
 namespace tallymesh::attack {
@@ -44,6 +45,20 @@ TEST_F(FastReroute, LeavesADeadRouterOrLinkInAThirdOfTheDeadTimeAndGivesNoVerdic
     EXPECT_EQ(packets_lost(outcome), 0) << fault;
     EXPECT_THAT(outcome.verdicts(), testing::IsEmpty()) << fault;
   }
+}
+
+TEST_F(FastReroute, LeavesADeadRouterWithin75MsThoughItsLinkIsQuiet) {
+  int late = 0;
+  for (Duration crash = 6s; crash < 6100ms; crash += 10ms) {
+    scenario::Scenario quiet = with(fmt::format("{{at_s: {}, crash: [q]}}", crash / 1.0s));
+    quiet.traffic.streams[0].pps = 50;
+    sim::Simulation run(quiet);
+    run.run_until(crash + 75ms);
+    late += run.router("a")->counters().reroutes() == 0;
+    run.run_until(crash + 200ms);
+    EXPECT_GT(run.router("a")->counters().reroutes(), 0);
+  }
+  known_bug("quiet-link-fails-over-late", [&] { EXPECT_EQ(late, 0); });
 }
 
 TEST_F(FastReroute, KeepsItsBackupWhenTheIngressHasForgottenTheStrandedPackets) {
