@@ -46,6 +46,19 @@ void require_ports(const DaemonConfig& config) {
   if (config.noc) const TcpListener noc(idle, *config.noc, "the NOC");
 }
 
+// Damage stops no start. A lock does, and so does a header that the disk does not give.
+void require_ledger(const DaemonConfig& config) {
+  const auto file = config.state_dir / "store.db";
+  const Descriptor in(::open(file.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
+  if (!in || ControlServer::is_in_use(config.control_socket)) return;
+  const std::string what = "open the ledger in " + config.state_dir.string();
+  struct flock lock = {.l_type = F_WRLCK, .l_whence = SEEK_SET};
+  if (::fcntl(in.get(), F_GETLK, &lock) == 0 && lock.l_type != F_UNLCK)
+    throw std::runtime_error("cannot " + what + ": another program has it open");
+  char first = 0;
+  checked(::pread(in.get(), &first, 1, 0), what);
+}
+
 // A router that runs holds its device, and systemd holds that of one which has crashed and left its socket.
 bool is_own_device(const DaemonConfig& config) {
   if (ControlServer::is_in_use(config.control_socket)) return true;
@@ -92,6 +105,7 @@ void require_startable(const DaemonConfig& config) {
   if (is_foreign_address(config.listen.address)) return;
   require_files(config);
   require_ports(config);
+  require_ledger(config);
   if (!config.tun.empty()) require_device(config);
 }
 

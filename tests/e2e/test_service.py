@@ -1,14 +1,16 @@
 """How a router starts: what `tallyd --check` foresees, what systemd is told, and in a container."""
+import contextlib
 import os
 import shutil
 import socket
+import sqlite3
 import subprocess
 from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
 from known_bug import known_bug
-from namespaces import eventually, needs_root
+from namespaces import eventually, needs_root, needs_strace
 from plain_mesh import BIN, ROOT, Mesh, Router
 from test_egress_host import settle
 
@@ -22,10 +24,10 @@ def pair(tmp_path: Path) -> Iterator[Mesh]:
         yield mesh
 
 
-def assert_check_fails_as_the_start_does(pair: Mesh, named: str) -> None:
+def assert_check_fails_as_the_start_does(pair: Mesh, named: str, under: str = "") -> None:
     a = pair["a"]
     for flag in ("--check", ""):
-        said = a.host.run(f"timeout 20 {BIN}/tallyd {flag} --config {a.config} || echo status $?")
+        said = a.host.run(f"timeout 20 {under} {BIN}/tallyd {flag} --config {a.config} || echo status $?")
         assert "status 3" in said and named in said and "is valid" not in said
 
 
@@ -63,6 +65,28 @@ def test_the_check_fails_on_a_tun_device_only_while_another_program_holds_it(pai
                          stdin=subprocess.PIPE, stdout=subprocess.PIPE)
     assert other.stdout.readline()
     assert_check_fails_as_the_start_does(pair, "tally0")
+
+
+def leave_a_ledger(router: Router) -> Path:
+    router.start()
+    eventually((router.state / "commits").exists, "the first commit")
+    router.process.terminate()
+    router.process.wait()
+    return router.state / "store.db"
+
+
+def test_the_check_fails_on_a_ledger_only_while_another_program_has_it_open(pair: Mesh) -> None:
+    a = pair["a"]
+    with contextlib.closing(sqlite3.connect(leave_a_ledger(a))) as other:
+        other.execute("SELECT * FROM entries").fetchall()
+        assert_check_fails_as_the_start_does(pair, "cannot open the ledger")
+    assert "is valid" in a.host.run(f"{BIN}/tallyd --check --config {a.config}")
+
+
+@needs_strace
+def test_the_check_fails_on_a_ledger_that_the_disk_does_not_give(pair: Mesh) -> None:
+    failing = f"strace -D -f -o /dev/null -P {leave_a_ledger(pair['a'])} -e trace=pread64 -e inject=pread64:error=EIO"
+    assert_check_fails_as_the_start_does(pair, "cannot open the ledger", under=failing)
 
 
 def test_the_check_fails_on_a_folder_that_could_take_no_evidence(pair: Mesh) -> None:
