@@ -3,6 +3,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <set>
 
 #include "routing/route_table.h"
@@ -45,7 +46,7 @@ class Examiner {
     int64_t copies_left = limits::kCopies;
     Budget rate{limits::kCopiesPerSecond, limits::kCopiesPerSecond / 20};
     int64_t quick_left = limits::kQuickCopies;
-    bool is_accused = false;
+    std::optional<Instant> accused_since;
     Instant next_search{};
   };
   struct Examination {
@@ -69,7 +70,8 @@ class Examiner {
   bool may_use(const Route& route, const Examination& examination, RouterId suspect) const;
   void plan(RouterId egress, Examination& examination);
   void add_routes(RouterId egress, const Examination& examination, RouterId router, Suspect& suspect);
-  void copy_through(Suspect& suspect, size_t bytes);
+  bool takes_stand_ins(const Suspect& suspect) const;
+  void copy_through(Suspect& suspect, size_t bytes, bool is_victim);
   bool take_room(const Route& route, size_t bytes);
   void spare_thin_links(const Examination& examination, routing::Avoid& avoid) const;
   Route join(RouterId from, RouterId through, RouterId to, routing::Avoid avoid) const;
