@@ -34,8 +34,8 @@ got from `new`.
 | the roster, and the settings that `keygen` reads back | added to `configuration` |
 | orders, drains and kept admissions | plain Protocol Buffers, which `hostile_neighbor` sends or spoils |
 
-None has a target for the kernel's netlink answers, the three numbers of the mark, or the NOC's greeting and questions. The last are JSON inside TLS, and [had 38,000 random ones](testing-circuits-and-keys.md).
+The kernel's answers, the NOC's questions and the mark got `netlink`, `request` and `mark` later. The last [found an overflow](bugs/wild-mark-overflows.md). The NOC's greeting is OpenSSL's, and has none.
 
-The new targets found nothing in one run of 20 s each, which is 16,000 to 147,000 inputs. No bug was planted to show that they can.
+The targets of the table found nothing in one run of 20 s each, which is 16,000 to 147,000 inputs. No bug was planted to show that they can.
 
 **A second reader** found that the edited targets `configuration` and `session` lose no input and no check.

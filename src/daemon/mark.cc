@@ -36,7 +36,9 @@ bool Mark::proves(Progress store, Duration clock_offset) {
   Progress marked;
   int64_t offset_ms = 0;
   const bool is_read = is_own_file(file_) && (std::ifstream(file_) >> marked.run >> marked.commits >> offset_ms);
-  const bool is_whole = is_read && store.run != 0 && store.run == marked.run && !store.is_behind(marked.commits) &&
+  constexpr int64_t kWildestOffsetMs = Duration::max() / 1ms / 2;
+  const bool is_sane = is_read && -kWildestOffsetMs < offset_ms && offset_ms < kWildestOffsetMs;
+  const bool is_whole = is_sane && store.run != 0 && store.run == marked.run && !store.is_behind(marked.commits) &&
                         Boot::is_mark_valid(offset_ms * 1ms, clock_offset);
   remembered_ = marked;
   is_whole ? vouch(offset_ms * 1ms) : erase();

@@ -12,7 +12,10 @@
 namespace tallymesh::fuzzing {
 
 struct Folder {
-  Folder() { std::filesystem::create_directories(path); }
+  explicit Folder(const std::filesystem::path& parent = std::filesystem::temp_directory_path())
+      : path(parent / fmt::format("tallymesh-fuzz-{}", ::getpid())) {
+    std::filesystem::create_directories(path);
+  }
   Folder(const Folder&) = delete;
   ~Folder() { std::filesystem::remove_all(path); }
 
@@ -21,7 +24,7 @@ struct Folder {
     return path / name;
   }
 
-  std::filesystem::path path = std::filesystem::temp_directory_path() / fmt::format("tallymesh-fuzz-{}", ::getpid());
+  std::filesystem::path path;
 };
 
 }  // namespace tallymesh::fuzzing
