@@ -29,7 +29,7 @@ bool is_in_user_namespace() {
 
 // Recent kernels let no rule change a packet in a user namespace.
 bool may_clear_marks() try {
-  if (is_in_user_namespace()) compile_table("chain c { ip dscp set cs0; }", "");
+  if (is_in_user_namespace()) TableCompiler("").compile("chain c { ip dscp set cs0; }");
   return true;
 } catch (const std::runtime_error&) {
   return false;
@@ -56,8 +56,8 @@ void Firewall::install(const FirewallPolicy& policy, const Wires::Found& wires) 
 }
 
 void Firewall::try_out(const FirewallPolicy& policy, const Wires::Found& wires) {
-  compile_table(firewall_rules(0, policy, wires, may_clear_marks()),
-                "install the firewall for " + policy.tun + ", which needs CAP_NET_ADMIN and nftables");
+  TableCompiler("install the firewall for " + policy.tun + ", which needs CAP_NET_ADMIN and nftables")
+      .compile(firewall_rules(0, policy, wires, may_clear_marks()));
 }
 
 void Firewall::remove_saved_tables() const {

@@ -8,12 +8,13 @@ namespace tallymesh {
 LockedTable::LockedTable(const std::string& name, const std::string& purpose)
     : name_(name + " "),
       purpose_(purpose + ", which needs CAP_NET_ADMIN and nftables"),
-      owner_(open_nftables(purpose_)) {}
+      owner_(open_nftables(purpose_)),
+      compiler_(purpose_) {}
 
 bool LockedTable::set(const std::string& contents) {
   if (contents == contents_) return false;
   std::vector<NftMessage> messages;
-  if (!contents.empty()) messages = compile_table(contents, purpose_);
+  if (!contents.empty()) messages = compiler_.compile(contents);
   if (!contents_.empty()) messages.insert(messages.begin(), NftMessage{NFT_MSG_DELTABLE});
   change(messages);
   contents_ = contents;

@@ -43,6 +43,7 @@ class LockedTable {
   std::string contents_;
   mutable std::mutex mutex_;  // for the socket: older kernels show elements to no other
   Descriptor owner_;
+  TableCompiler compiler_;
 };
 
 }  // namespace tallymesh

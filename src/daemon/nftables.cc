@@ -1,5 +1,6 @@
 #include "daemon/nftables.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <fmt/format.h>
 #include <libmnl/libmnl.h>
 #include <linux/netfilter.h>
@@ -7,7 +8,6 @@
 #include <linux/netfilter/nfnetlink.h>
 #include <nftables/libnftables.h>
 
-#include <memory>
 #include <mutex>
 #include <random>
 #include <regex>
@@ -213,22 +213,33 @@ uint64_t read_packet_count(const Descriptor& socket, const std::string& table, c
   return packets;
 }
 
-// The library gives its messages only to the kernel. So it makes a draft there, which goes with its socket. Each
-// hook of that begins by accepting all: nft could not load a ruleset that was saved beside a dormant, locked table.
-std::vector<NftMessage> compile_table(const std::string& contents, const std::string& what) {
-  const Descriptor socket = open_nftables(what);  // first, as the library would end the process if it could not
+TableCompiler::TableCompiler(std::string what) : what_(std::move(what)), reader_(open_nftables(what_)) {
+  const std::lock_guard lock(nftables_mutex);
+  open_nftables(what_);  // and closes it: the library needs one more
+  library_ = nft_ctx_new(NFT_CTX_DEFAULT);
+  nft_ctx_buffer_error(library_);
+}
+
+TableCompiler::~TableCompiler() {
+  const std::lock_guard lock(nftables_mutex);
+  nft_ctx_free(library_);
+}
+
+// The library gives its messages only to the kernel. So it makes a draft there, which it owns. Each hook of that
+// begins by accepting all: nft could not load a ruleset that was saved beside a dormant, locked table.
+std::vector<NftMessage> TableCompiler::compile(const std::string& contents) {
   const std::string draft = fmt::format("tallymesh_draft_{:x}", std::random_device()());
   const std::string idle =
       std::regex_replace(contents, std::regex("type filter hook [^;\n]*"), "$&; accept comment " + draft);
   const std::string commands = fmt::format("table inet {} {{\nflags owner\n{}\n}}", draft, idle);
+  const std::string removal = "delete table inet " + draft;
   const std::lock_guard lock(nftables_mutex);
-  const std::unique_ptr<nft_ctx, void (*)(nft_ctx*)> library(nft_ctx_new(NFT_CTX_DEFAULT), nft_ctx_free);
-  nft_ctx_buffer_error(library.get());
-  if (nft_run_cmd_from_buffer(library.get(), commands.c_str()) != 0) {
-    const std::string_view why = nft_ctx_get_error_buffer(library.get());
-    throw std::runtime_error(fmt::format("cannot {}: {}", what, why.substr(0, why.find('\n'))));
+  if (nft_run_cmd_from_buffer(library_, commands.c_str()) != 0) {
+    const std::string_view why = nft_ctx_get_error_buffer(library_);
+    throw std::runtime_error(fmt::format("cannot {}: {}", what_, why.substr(0, why.find('\n'))));
   }
-  std::vector<NftMessage> messages = read_contents(socket, draft, what);
+  const absl::Cleanup remove_draft = [&] { nft_run_cmd_from_buffer(library_, removal.c_str()); };
+  std::vector<NftMessage> messages = read_contents(reader_, draft, what_);
   std::erase_if(messages,
                 [&](const NftMessage& one) { return as_text(one.attributes).find(draft) != std::string::npos; });
   messages.insert(messages.begin(), {NFT_MSG_NEWTABLE, NLM_F_CREATE, nft_number(NFTA_TABLE_FLAGS, NFT_TABLE_F_OWNER)});

@@ -8,6 +8,8 @@
 #include "daemon/netlink.h"
 #include "operator/files.h"
 
+struct nft_ctx;
+
 namespace tallymesh {
 
 // About a table of the family `inet`, which is named only as the message is sent.
@@ -47,8 +49,21 @@ std::vector<Buffer> read_keys(const Descriptor& socket, const std::string& table
 uint64_t read_packet_count(const Descriptor& socket, const std::string& table, const std::string& chain,
                            const std::string& what);
 
-// The messages that make a locked table with these sets and chains, which are written as between its braces. The
-// kernel has accepted them. The library reads all the host's chains first, and again if any changes meanwhile.
-std::vector<NftMessage> compile_table(const std::string& contents, const std::string& what);
+// The library ends the process if it cannot open its socket. So make this at the start, and keep it.
+class TableCompiler {
+ public:
+  explicit TableCompiler(std::string what);
+  TableCompiler(const TableCompiler&) = delete;
+  ~TableCompiler();
+
+  // The messages that make a locked table with these sets and chains, which are written as between its braces. The
+  // kernel has accepted them. The library reads all the host's chains first, and again if any changes meanwhile.
+  std::vector<NftMessage> compile(const std::string& contents);
+
+ private:
+  std::string what_;
+  Descriptor reader_;
+  nft_ctx* library_ = nullptr;
+};
 
 }  // namespace tallymesh

@@ -1,13 +1,18 @@
 """The host's own firewall is flushed, saved and loaded beside the router's."""
 import json
+import os
+import resource
 import select
 import socket
+import subprocess
+import sys
 from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
+from known_bug import known_bug
 from namespaces import Host, eventually, needs_root
-from plain_mesh import ROOT, Mesh, Router, Stream
+from plain_mesh import BIN, ROOT, Mesh, Router, Stream
 from test_egress_host import settle
 
 pytestmark = needs_root
@@ -134,3 +139,50 @@ def test_tables_that_were_saved_beside_0_2_0_go_each_time_that_they_are_loaded(p
     for _ in range(2):
         a.host.run(f"nft -f {ROOT}/tests/data/ruleset-a01601c2.nft")
         eventually(lambda: rules_of(a) == before, "the outdated rules to go")
+
+
+def test_a_router_that_must_change_its_rules_with_its_last_descriptor_lives(tmp_path: Path) -> None:
+    with Mesh(tmp_path, {"a-b": 1}) as mesh:
+        a = mesh["a"]
+        mesh.start()
+        before, usual = rules_of(a), resource.prlimit(a.process.pid, resource.RLIMIT_NOFILE)
+        a.pause()
+        used = {int(name) for name in os.listdir(f"/proc/{a.process.pid}/fd")}
+        free = sorted(set(range(max(used) + 3)) - used)
+        resource.prlimit(a.process.pid, resource.RLIMIT_NOFILE, (free[1], usual[1]))
+        a.host.run("ip link add spare up type veth; ip link set veth0 up; ip address add 198.18.1.3/24 dev spare")
+        a.resume()
+        eventually(lambda: a.process.poll() or a.events("alarm") or rules_of(a) != before, "it to try")
+        assert a.process.poll() is None
+        resource.prlimit(a.process.pid, resource.RLIMIT_NOFILE, usual)
+        eventually(lambda: rules_of(a) != before and "draft" not in a.host.run("nft list tables"), "the new rules")
+
+
+# Makes and deletes an empty table, by netlink, as nft itself would have to read all the chains first.
+CHURN = """
+import socket, struct, time
+def message(kind, flags, family, subsystem, rest=b""):
+    return struct.pack("IHHII", 20 + len(rest), kind, flags, 0, 0) + struct.pack("!BxH", family, subsystem) + rest
+kernel = socket.socket(socket.AF_NETLINK, socket.SOCK_RAW, 12)
+table = [message(10 << 8 | kind, 1, 1, 0, struct.pack("HH4s", 8, 1, b"new")) for kind in (0, 2)]
+print(flush=True)
+while kernel.send(message(16, 1, 0, 10) + b"".join(table) + message(17, 1, 0, 10)):
+    time.sleep(0.001)
+"""
+
+
+def test_the_firewall_is_made_beside_many_chains_that_keep_changing(tmp_path: Path) -> None:
+    with Mesh(tmp_path, {"a-b": 1}) as mesh:
+        a = mesh["a"]
+        mesh.keygen()
+        chains = "".join(f"chain c{n} {{ }}\n" for n in range(20_000))
+        (tmp_path / "own").write_text(f"table inet own {{\n{chains}}}")
+        a.host.run(f"nft -f {tmp_path}/own")
+        one_core = ["taskset", "-c", str(min(os.sched_getaffinity(0)))]  # so neither runs for long without the other
+        check = f"{' '.join(one_core)} prlimit --cpu=4 {BIN}/tallyd --check --config {a.config}"
+        assert "is valid" in a.host.run(check, timeout=300)
+        churn = a.host.start(*one_core, sys.executable, "-c", CHURN, stdout=subprocess.PIPE)
+        assert churn.stdout.readline()
+        said = a.host.run(check, check=False, timeout=300)
+        with known_bug("busy-firewall-holds-up-the-guard"):
+            assert "is valid" in said
