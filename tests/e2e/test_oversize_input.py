@@ -13,7 +13,7 @@ from plain_mesh import BIN, Mesh, Router, Stream
 pytestmark = needs_root
 KIB, MIB = 2**10, 2**20
 LARGEST_FILE = 256 * MIB
-CAPS = ["prlimit", f"--data={2048 * MIB}", "--cpu=60"]  # the allocator reserves much of that, and never touches it
+CAPS = ["prlimit", f"--data={2048 * MIB}", "--cpu=60"]  # less than most of the files
 
 
 def start_capped(router: Router) -> None:
