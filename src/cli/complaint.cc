@@ -43,13 +43,23 @@ struct IngressAnswer {
   bool has_gaps = false;
   std::vector<std::pair<double, double>> gaps;
   bool has_customer = true;
-  bool is_named_later = false;  // than its counts begin
+  bool is_named_later = false;   // than its counts begin
+  std::set<std::string> nested;  // the customers within this one's prefixes
 
   // Of all customers.
   uint64_t dropped_as_egress() const {
     uint64_t packets = counts.undelivered() + counts.undelivered_of_others();
     for (const pb::Loss& loss : counts.losses()) packets += loss.cause() == pb::Loss::EGRESS ? loss.lost() : 0;
     return packets;
+  }
+  // What it dropped as an egress is then no longer laid to this customer, but may have been any customer's.
+  void disown_drops() {
+    auto& losses = *counts.mutable_losses();
+    const auto is_dropped = [](const pb::Loss& loss) { return loss.cause() == pb::Loss::EGRESS; };
+    counts.set_undelivered(dropped_as_egress() - counts.undelivered_of_others());
+    losses.erase(std::remove_if(losses.begin(), losses.end(), is_dropped), losses.end());
+    figures = {};
+    figures.add(counts);
   }
   bool lacks_some(double since) const { return has_gaps || kept_from > since; }
   bool has_news(double since) const {
@@ -69,8 +79,9 @@ struct CustomerReport {
 
 IngressAnswer answer_in(const std::string& router, const Json& reply) {
   IngressAnswer answer{.router = router, .kept_from = reply.at("kept_from"), .has_gaps = reply.at("has_gaps")};
-  reply.at("gaps").get_to(answer.gaps);
+  answer.gaps = reply.value("gaps", answer.gaps);
   answer.has_customer = reply.value("has_customer", true);
+  answer.nested = reply.value("nested", answer.nested);
   answer.is_named_later = reply.value("is_named_later", false);
   const auto is_known = [](const pb::Loss& loss) { return pb::Loss::Cause_IsValid(loss.cause()); };
   if (!from_json(reply, answer.counts) || !std::ranges::all_of(answer.counts.losses(), is_known))
@@ -96,11 +107,27 @@ Json ask_ingress(Json request, const incident::Contact& router) {
   return reply;
 }
 
-// An egress's own counts take the place of what it has told the ingresses, as far as it still has them.
+// An egress goes by its own names, and so takes a customer that it lacks for the one whose prefix holds it.
+void doubt_what_egresses_cannot_tell_apart(std::vector<IngressAnswer>& answers) {
+  std::map<std::string, std::set<std::string>> needed;  // by egress
+  for (const IngressAnswer& ingress : answers) {
+    for (const auto& told : ingress.counts.at_egresses())
+      needed[told.egress()].insert(ingress.nested.begin(), ingress.nested.end());
+  }
+  for (IngressAnswer& egress : answers) {
+    if (!std::ranges::includes(egress.nested, needed[egress.router])) egress.disown_drops();
+  }
+}
+
+// An egress's own counts take the place of what it has told the ingresses, as far as it still has them. One that does
+// not know this customer may have laid its packets to any other.
 void add_what_egresses_told(CustomerReport& report, const std::vector<IngressAnswer>& answers, const Heard& heard) {
   std::map<std::string, uint64_t> still_counted;
-  for (const IngressAnswer& one : answers)
-    still_counted[one.router] = one.lacks_some(report.since) ? one.dropped_as_egress() : UINT64_MAX;
+  for (const IngressAnswer& one : answers) {
+    const bool may_mistake = !one.has_customer && one.counts.undelivered_of_others() > 0;
+    const uint64_t kept = one.lacks_some(report.since) ? one.dropped_as_egress() : UINT64_MAX;
+    still_counted[one.router] = may_mistake ? one.counts.undelivered() : kept;
+  }
   for (const IngressAnswer& ingress : answers) {
     for (const auto& told : ingress.counts.at_egresses()) {
       const uint64_t counted = std::min(still_counted[told.egress()], told.packets());
@@ -120,6 +147,7 @@ void add_answers(CustomerReport& report, const Heard& heard) {
     for (const auto& told : answers.emplace_back(answer_in(router, reply)).counts.at_egresses())
       droppers.insert(told.egress());
   }
+  doubt_what_egresses_cannot_tell_apart(answers);
   add_what_egresses_told(report, answers, heard);
   for (IngressAnswer& answer : answers) {
     report.total.add(answer.counts);

@@ -70,6 +70,7 @@ class StandingQuestion {
   incident::Names routers() const { return briefing_.mesh().names(); }
   // Each router's events since the last call. Throws if none answers the first.
   std::vector<incident::Answers::Answer> read_on();
+  void pass_over_the_past() { cursors_.pass_over_the_past(); }
   // Whether it is time to gather, even without news.
   bool is_due() const { return std::chrono::steady_clock::now() >= due_; }
   // Valid until the next call.

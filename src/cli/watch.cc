@@ -67,6 +67,18 @@ std::map<std::string, Keys> in_force(const std::vector<Story>& stories) {
   return verdicts;
 }
 
+// And have not come again.
+std::set<std::string> ended(const std::vector<Story>& stories) {
+  std::set<std::string> ids;
+  for (const Story& story : stories) {
+    if (story.until && !story.doubtful) ids.insert(story.id);
+  }
+  for (const Story& story : stories) {
+    if (!story.until) ids.erase(story.id);
+  }
+  return ids;
+}
+
 void mark_unproven(std::vector<Json>& events, const std::vector<Story>& stories, const Accounts& accounts) {
   std::map<std::string, const Story*> by_id;
   for (const Story& story : stories) by_id[story.id] = &story;
@@ -99,6 +111,7 @@ class Watch {
     if (options.recent) {
       print(first);
     } else {
+      question_.pass_over_the_past();
       standing_ = in_force(incident::verdicts_in(accounts));
     }
     has_begun_ = true;
@@ -140,6 +153,7 @@ class Watch {
     const std::string kind = event.value("event", "");
     if (kind == incident::kUnproven) return is_new_claim(id, event.at("claim"));
     if (!id.empty() && std::exchange(latest_[id], kind) == kind) return false;
+    if (!id.empty()) told_in_[id] = round_;
     claims_.erase(id);
     if (kind == "caught_up") forget_ended({});
     if (kind == "readmitted" && is_about_blame(event)) forget_ended(event.at("routers"));
@@ -163,27 +177,38 @@ class Watch {
     return true;
   }
 
-  // A restart makes no news of a verdict that stood when this began, nor of one that has ended meanwhile.
-  void drop_replayed(std::vector<Json>& events, const std::vector<Story>& stories) {
-    std::set<std::string> ended;
-    for (const Story& story : stories) {
-      if (story.until && !story.doubtful && has_begun_) ended.insert(story.id);
-    }
-    for (const Story& story : stories) {
-      if (!story.until) ended.erase(story.id);  // it has come again
-    }
+  // Those that have been printed, have ended or blame a new key are no longer as they stood when this began.
+  void update_standing(const std::vector<Json>& events, const std::vector<Story>& stories) {
     std::erase_if(standing_, [&](const auto& one) { return latest_.contains(one.first); });
     for (const auto& [id, keys] : in_force(stories)) {
-      if (standing_.contains(id) && standing_.at(id) != keys) standing_.erase(id);  // it blames a new key
+      if (standing_.contains(id) && standing_.at(id) != keys) standing_.erase(id);
     }
     for (const Json& event : events) {
       if (event.value("event", "") == "readmitted") standing_.erase(event.value("id", ""));  // it may be back already
     }
+  }
+
+  // A restart makes no news of a verdict that stood when this began, nor of one that has ended meanwhile.
+  void drop_replayed(std::vector<Json>& events, const std::vector<Story>& stories) {
+    update_standing(events, stories);
+    const std::set<std::string> over = has_begun_ ? ended(stories) : std::set<std::string>();
     std::erase_if(events, [&](const Json& event) {
-      if (!is_replayed(event)) return false;
-      const std::string id = event.at("id");
-      return standing_.contains(id) || ended.contains(id);
+      return is_replayed(event) && (standing_.contains(event.at("id")) || over.contains(event.at("id")));
     });
+  }
+
+  // Of a verdict that others have told of while a router was silent, only that router's last word can be news.
+  std::vector<Json> without_old_news(const std::string& router, const Json& log) {
+    const uint64_t last_heard = std::exchange(heard_in_[router], round_);
+    std::vector<Json> kept;
+    std::set<std::string> has_later;
+    for (auto event = log.rbegin(); event != log.rend(); ++event) {
+      const auto told = told_in_.find(event->value("id", ""));
+      const bool was_told = told != told_in_.end() && told->second > last_heard && !incident::is_routine(*event);
+      if (!was_told || has_later.insert(told->first).second) kept.push_back(*event);
+    }
+    std::ranges::reverse(kept);
+    return kept;
   }
 
   // A router that is catching up, or slow, cannot back its word just now. That word waits until it can.
@@ -208,10 +233,12 @@ class Watch {
   }
 
   void print(const Logs& logs) {
+    ++round_;
     std::vector<Json> events;
     for (const auto& [router, reply] : logs) {
       if (waiting_.contains(router)) std::ranges::move(std::exchange(waiting_[router], {}), std::back_inserter(events));
-      for (const Json& event : reply) events.emplace_back(for_people(event))["router"] = router;
+      for (const Json& event : without_old_news(router, reply))
+        events.emplace_back(for_people(event))["router"] = router;
     }
     if (question_.is_due() ||
         std::ranges::any_of(events, [this](const Json& event) { return calls_for_signers(event); }))
@@ -234,6 +261,9 @@ class Watch {
   std::map<std::string, std::vector<Json>> waiting_;  // by router
   std::map<std::string, std::string> latest_;         // the last event printed for each verdict
   std::map<std::string, std::string> claims_;         // the last printed as unproven since then
+  uint64_t round_ = 0;                                // of asking
+  std::map<std::string, uint64_t> heard_in_;          // the last round in which each router answered
+  std::map<std::string, uint64_t> told_in_;           // and in which each verdict was news
 };
 
 }  // namespace

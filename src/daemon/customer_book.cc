@@ -55,6 +55,7 @@ struct CountsQuestion {
   double until = 0;
   double started = 0;  // this process
   double named_from = 0;
+  std::set<std::string> nested;
   pb::CustomerCounts unsaved;
 };
 
@@ -71,6 +72,7 @@ Json answer_from(CustomerFiles& files, const CountsQuestion& question) {
   merge_small_losses(sum);
   Json json = to_json(sum);
   json["has_customer"] = is_ours;
+  json["nested"] = question.nested;
   json["kept_from"] = std::max(kept_from, question.named_from);
   json["is_named_later"] = question.named_from > kept_from;
   json["has_gaps"] = !gaps.empty() || will_be_lost;
@@ -82,13 +84,18 @@ Json answer_from(CustomerFiles& files, const CountsQuestion& question) {
 
 CustomerBook::CustomerBook(asio::io_context& io, const std::filesystem::path& state_dir,
                            const std::vector<Customer>& customers, Source source)
-    : io_(io), source_(std::move(source)), files_(state_dir), names_(files_.names_file(), customers) {
+    : io_(io),
+      source_(std::move(source)),
+      files_(state_dir),
+      names_(files_.names_file(), customers),
+      nested_(nested_among(customers)) {
   save_after(kShortestSpan);
 }
 
 // No record has counts from both sides of the change.
 void CustomerBook::configure(const std::vector<Customer>& customers) {
   if (!names_.differs_from(customers)) return;
+  nested_ = nested_among(customers);
   save(/*even_if_idle=*/true);
   names_.configure(customers);
 }
@@ -171,6 +178,7 @@ void CustomerBook::read(const Json& request, std::function<void(Json)> on_read) 
   static constexpr const char* kBusy = "its disk is busy with earlier questions, or does not answer";
   if (questions_ >= kMostComplaintsWaiting || writes_ >= kMostWritesWaiting / 2) throw BadInput(kBusy);
   question.is_configured = source_.has_customer(question.customer);
+  if (nested_.contains(question.customer)) question.nested = nested_.at(question.customer);
 
   collect();
   CustomerSums sums;

@@ -10,6 +10,7 @@
 #include "daemon/customer_files.h"
 #include "daemon/customer_names.h"
 #include "daemon/customer_sums.h"
+#include "daemon/nested_customers.h"
 
 namespace tallymesh {
 
@@ -58,6 +59,7 @@ class CustomerBook {
   std::vector<pb::CustomerCounts> unsaved_;
   CustomerFiles files_;
   CustomerNames names_;
+  NestedCustomers nested_;
   std::atomic<size_t> writes_ = 0;  // that wait for the disk
   std::atomic<size_t> questions_ = 0;
   std::atomic<bool> is_sync_due_ = false;

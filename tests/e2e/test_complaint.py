@@ -1,9 +1,10 @@
 """A customer's complaint, as docs/customers.md answers it: the ingress's figures against iperf3's."""
+import contextlib
 import json
 import shutil
 import socket
 import subprocess
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from pathlib import Path
 
 import pytest
@@ -162,12 +163,19 @@ def test_what_an_egress_drops_for_its_host_is_in_the_answer_and_by_name_if_it_kn
         assert "%" not in explain(z, "acme")  # an egress cannot know how many were sent
 
 
-@pytest.mark.parametrize("prefix", ["0.0.0.0/0", "10.0.0.0/8"])
-def test_an_egress_lays_no_drop_to_its_customer_whose_prefix_covers_the_sender(tmp_path: Path, prefix: str) -> None:
-    with Mesh(tmp_path, {"a-z": 1, "z-n": 1}, dead_time_ms=2000, routes=["10.0.0.0/8", "198.18.2.0/24"]) as mesh:
+Customers = dict[str, list[str]]
+ACME = {"acme": ["10.1.0.1/32"]}
+RETAIL = {"retail": ["10.1.0.0/16"]}
+
+
+@contextlib.contextmanager
+def refusing_fifty_of_acmes(folder: Path, at_the_ingress: Customers,
+                            at_the_egress: Customers) -> Iterator[tuple[Router, Router, str]]:
+    """The ingress, the egress, and the option that asks the egress too."""
+    with Mesh(folder, {"a-z": 1, "z-n": 1}, dead_time_ms=2000, routes=["10.0.0.0/8", "198.18.2.0/24"]) as mesh:
         a, z, _ = mesh
-        mesh.entry("a")["settings"] = {"customers": {"acme": [f"{a.address}/32"]}}
-        mesh.entry("z")["settings"] = {"customers": {"upstream": [prefix]}, "routes": ["10.0.0.0/8"]}
+        mesh.entry("a")["settings"] = {"customers": at_the_ingress}
+        mesh.entry("z")["settings"] = {"customers": at_the_egress, "routes": ["10.0.0.0/8"]}
         mesh.entry("n")["settings"] = {"routes": ["10.0.0.0/8"]}
         mesh.entry("z")["prefixes"].append("198.18.2.0/24")
         mesh.start()
@@ -175,27 +183,32 @@ def test_an_egress_lays_no_drop_to_its_customer_whose_prefix_covers_the_sender(t
             out.bind((a.address, 0))
             for _ in range(50):
                 out.sendto(b"to a neighbour's end of a wire, which the egress refuses", ("198.18.2.2", 9))
-        both = f"--socket={z.folder / 'control.sock'}"
         eventually(lambda: figures(a, "acme")["undelivered"] == 50, "the egress's report")
+        yield a, z, f"--socket={z.folder / 'control.sock'}"
+
+
+@pytest.mark.parametrize("prefix", ["0.0.0.0/0", "10.0.0.0/8"])
+def test_an_egress_lays_no_drop_to_its_customer_whose_prefix_covers_the_sender(tmp_path: Path, prefix: str) -> None:
+    with refusing_fifty_of_acmes(tmp_path, ACME, {"upstream": [prefix]}) as (a, z, both):
         told = figures(a, "acme", both)["undelivered"], figures(z, "upstream")["lost"]
         assert told == (50, 0)
 
 
-@pytest.mark.parametrize("named_at_the_egress", [{}, {"bolt": ["10.1.0.1/32"]}], ids=["unnamed", "as-another"])
-def test_what_an_egress_dropped_outlasts_its_disk(tmp_path: Path, named_at_the_egress: dict[str, list[str]]) -> None:
-    with Mesh(tmp_path, {"a-z": 1, "z-n": 1}, dead_time_ms=2000, routes=["10.0.0.0/8", "198.18.2.0/24"]) as mesh:
-        a, z, _ = mesh
-        mesh.entry("a")["settings"] = {"customers": {"acme": [f"{a.address}/32"]}}
-        mesh.entry("z")["settings"] = {"customers": named_at_the_egress, "routes": ["10.0.0.0/8"]}
-        mesh.entry("n")["settings"] = {"routes": ["10.0.0.0/8"]}
-        mesh.entry("z")["prefixes"].append("198.18.2.0/24")
-        mesh.start()
-        with a.host.socket(socket.AF_INET, socket.SOCK_DGRAM) as out:
-            out.bind((a.address, 0))
-            for _ in range(50):
-                out.sendto(b"to a neighbour's end of a wire, which the egress refuses", ("198.18.2.2", 9))
-        both = f"--socket={z.folder / 'control.sock'}"
-        eventually(lambda: figures(a, "acme")["undelivered"] == 50, "the egress's report")
+@pytest.mark.parametrize("at_the_egress, expected", [(RETAIL | ACME, [(50, 0), (0, 0)]), (RETAIL, [(0, 50), (0, 50)])],
+                         ids=["both named", "only the wider"])
+def test_nor_to_one_within_which_the_ingress_has_another(tmp_path: Path, at_the_egress: Customers,
+                                                         expected: list[tuple[int, int]]) -> None:
+    with refusing_fifty_of_acmes(tmp_path, RETAIL | ACME, at_the_egress) as (a, _, both):
+        asked = (tally("explain", "--json", "--customer", name, f"--socket={a.folder / 'control.sock'}", both,
+                       check=False) for name in ("acme", "retail"))
+        answers = [json.loads(said.stdout) for said in asked]
+        assert [(answer["lost"], answer["undelivered"]) for answer in answers] == expected
+
+
+@pytest.mark.parametrize("named_at_the_egress", [{}, {"bolt": ACME["acme"], "acme": ["10.1.0.2/32"]}],
+                         ids=["unnamed", "as-another"])
+def test_what_an_egress_dropped_outlasts_its_disk(tmp_path: Path, named_at_the_egress: Customers) -> None:
+    with refusing_fifty_of_acmes(tmp_path, ACME, named_at_the_egress) as (a, z, both):
         assert figures(a, "acme", both)["undelivered"] == (0 if named_at_the_egress else 50)
         z.kill()
         shutil.rmtree(z.state)

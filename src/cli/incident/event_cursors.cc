@@ -12,6 +12,7 @@ EventCursors::EventCursors(const Mesh& mesh) {
 
 Json EventCursors::read_on(const Contact& contact, std::optional<double> earlier_after) {
   Cursor& cursor = cursors_.at(contact.name);
+  const std::chrono::duration<double> age = std::chrono::steady_clock::now() - made_;
   Json reply = contact.client.events(cursor.next);
   if (cursor.next != 0 && reply.at("boot") != cursor.boot) reply = contact.client.events(0);
   Json events = Json::array();
@@ -24,10 +25,13 @@ Json EventCursors::read_on(const Contact& contact, std::optional<double> earlier
     earlier_after = cursor.read_at;
     reply = contact.client.events(0);
   }
+  const bool is_late = passes_over_the_past_ && cursor.boot.is_null();
   cursor = {reply.at("boot"), reply.at("next"), reply.value("now", 0.0)};
+  const double made_at = cursor.read_at - age.count();
   const auto add = [&](const Json& line) {
     pb::Event event;
-    if (from_json(line, event) && is_sound(event)) events.push_back(event_json(event, line.at("t")));
+    if (from_json(line, event) && is_sound(event) && !(is_late && line.at("t") < made_at))
+      events.push_back(event_json(event, line.at("t")));
   };
   for (const Json& line : reply["earlier"]) {
     if (earlier_after && line.at("t") > *earlier_after) add(line);

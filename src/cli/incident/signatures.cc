@@ -58,12 +58,13 @@ std::map<RouterId, const Scrutiny::Case*> convictions_shown(const Accounts& acco
   return found;
 }
 
-// With the generations of their convicted keys.
-std::map<RouterId, uint32_t> convicts_in(const pb::Holding& says) {
-  std::map<RouterId, uint32_t> convicts;
+// With the generations of their convicted keys, where it says which those are.
+std::map<RouterId, std::optional<uint32_t>> convicts_in(const pb::Holding& says) {
+  std::map<RouterId, std::optional<uint32_t>> convicts;
   for (int place = 0; place < says.convicted_size(); ++place) {
-    if (wire::is_router_id(says.convicted(place)))
-      convicts[wire::router_id(says.convicted(place))] = place < says.generations_size() ? says.generations(place) : 0;
+    if (!wire::is_router_id(says.convicted(place))) continue;
+    std::optional<uint32_t>& generation = convicts[wire::router_id(says.convicted(place))];
+    if (place < says.generations_size()) generation = says.generations(place);
   }
   return convicts;
 }
@@ -283,9 +284,10 @@ Support Signatures::weigh(const Accounts& accounts) {
     support.signers.push_back({certificate.name, number(certificate.id), as_of, holds});
     support.signers.back().exclusions = latest.exclusions();
     support.signers.back().is_cut_off = is_half || is_cut_off(certificate.name, accounts);
-    for (const auto& [router, generation] : convicts_in(latest)) {
+    for (const auto& [router, said] : convicts_in(latest)) {
       if (shown.contains(router)) {
         const std::vector<verdict::Record::Party>& blamed = shown.at(router)->proofs[0]->blamed;
+        const uint32_t generation = said.value_or(blamed[0].generation);
         // Each conviction of one router is the same item, and the asker may have left that out of its query.
         Items& held = support.signers.back().holds;
         const std::string item = verdict::exclusion_id("convicted", blamed);

@@ -30,6 +30,19 @@ std::set<std::string> routers_in_touch(const pb::Status& map, const Starts& star
   return reached;
 }
 
+// A router is known to have been down at some moment. Links that stay down long after it is back have a cause of their
+// own.
+struct KnownDown {
+  static constexpr double kLinksReturnS = 15;
+
+  double at = 0;
+  bool is_back = false;
+
+  bool explains(const Outage& outage) const {
+    return outage.from <= at && at < outage.until && (!is_back || outage.until <= at + kLinksReturnS);
+  }
+};
+
 struct Neighborhood {
   std::map<std::string, int> reports;                          // 1 for each neighbour that calls its link down
   std::multimap<double, std::pair<std::string, int>> changes;  // to those, by time
@@ -38,12 +51,12 @@ struct Neighborhood {
 // While all its links were down. Or, around a moment at which it is known to have been down, all those whose other
 // ends were running and can tell.
 void add_router_outages(std::vector<Outage>& all, const std::string& router, Neighborhood near,
-                        std::optional<double> down_at, const Starts& starts) {
+                        std::optional<KnownDown> down, const Starts& starts) {
   for (auto change = near.changes.begin(); change != near.changes.end(); ++change) {
     near.reports[change->second.first] += change->second.second;
     const auto next = std::next(change);
     const Outage outage{{router}, change->first, next == near.changes.end() ? Outage::kLasts : next->first};
-    const bool is_known = down_at && outage.from <= *down_at && *down_at < outage.until;
+    const bool is_known = down && down->explains(outage);
     const auto is_down = [](const auto& link) { return link.second > 0; };
     const auto may_be_down = [&](const auto& link) {
       return is_down(link) || (is_known && (!starts.contains(link.first) || starts.at(link.first) > outage.from));
@@ -65,6 +78,18 @@ std::map<std::string, Neighborhood> neighborhoods_in(const pb::Status& map, cons
     if (until != Outage::kLasts) changes.emplace(until, std::pair(link[0], -1));
   }
   return all;
+}
+
+// A link that is taken out of the mesh goes down, and no event ever ends that.
+void drop_removed_links(std::vector<Outage>& of_links, const pb::Status& map) {
+  std::set<incident::Names> known;
+  for (const pb::KnownLink& link : map.links()) {
+    const incident::Names ends = incident::names_of(link.ends());
+    known.insert(ends);
+    known.emplace(ends.rbegin(), ends.rend());
+  }
+  std::erase_if(of_links,
+                [&](const Outage& one) { return one.until == Outage::kLasts && !known.contains(one.routers); });
 }
 
 }  // namespace
@@ -96,15 +121,17 @@ std::vector<Outage> live_outages(const incident::Accounts& accounts, const pb::S
   }
   const std::set<std::string> in_touch = routers_in_touch(map, starts);
   std::vector<Outage> all = link_outages(accounts, now);
+  drop_removed_links(all, map);
   std::map<std::string, Neighborhood> neighborhoods = neighborhoods_in(map, all);
   for (const pb::KnownLink& link : map.links()) {
     if (!may_carry(link) || !in_touch.contains(link.ends(0))) all.push_back({incident::names_of(link.ends()), now});
   }
   for (const pb::KnownRouter& router : map.routers()) {
     const std::string& name = router.name();
-    std::optional<double> down_at = starts.contains(name) ? std::optional(starts.at(name)) : std::nullopt;
-    if (!in_touch.contains(name)) down_at = all.emplace_back(Outage{{name}, now}).from;
-    add_router_outages(all, name, std::move(neighborhoods[name]), down_at, starts);
+    std::optional<KnownDown> down;
+    if (starts.contains(name)) down = {starts.at(name), true};
+    if (!in_touch.contains(name)) down = {all.emplace_back(Outage{{name}, now}).from, false};
+    add_router_outages(all, name, std::move(neighborhoods[name]), down, starts);
   }
   return all;
 }
