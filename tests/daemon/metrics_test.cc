@@ -17,5 +17,17 @@ TEST(TheMetrics, SayThatNothingHasLapsed) {
   EXPECT_THAT(metrics_text(Snapshot()), testing::HasSubstr("\ntallymesh_lapsed 0\n"));
 }
 
+TEST(TheMetrics, ShowAFaultOfALinksSecondCircuit) {
+  Snapshot snapshot;
+  for (const char* name : {"b", "c"}) {
+    pb::Neighbor& link = *snapshot.router.add_neighbors();
+    link.set_name(name);
+    for (const int circuit : {1, 2}) link.add_circuits()->set_circuit(circuit);
+  }
+  snapshot.process.underlay = {{"b/2", "mtu", ""}};
+  EXPECT_THAT(metrics_text(snapshot), testing::HasSubstr("underlay_fault{neighbor=\"b\",kind=\"mtu\"} 1"));
+  EXPECT_THAT(metrics_text(snapshot), testing::HasSubstr("underlay_fault{neighbor=\"c\",kind=\"mtu\"} 0"));
+}
+
 }  // namespace
 }  // namespace tallymesh
