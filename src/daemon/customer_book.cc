@@ -89,11 +89,14 @@ CustomerBook::CustomerBook(asio::io_context& io, const std::filesystem::path& st
       files_(state_dir),
       names_(files_.names_file(), customers),
       nested_(nested_among(customers)) {
+  totals_.expect(kOtherCustomer);
+  for (const Customer& customer : customers) totals_.expect(customer.name);
   save_after(kShortestSpan);
 }
 
 // No record has counts from both sides of the change.
 void CustomerBook::configure(const std::vector<Customer>& customers) {
+  for (const Customer& customer : customers) totals_.expect(customer.name);
   if (!names_.differs_from(customers)) return;
   nested_ = nested_among(customers);
   save(/*even_if_idle=*/true);

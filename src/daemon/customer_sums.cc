@@ -73,6 +73,8 @@ pb::CustomerCounts CustomerSums::result() const {
   return counts;
 }
 
+void CustomerTotals::expect(const std::string& customer) { bounded_entry(customers, customer); }
+
 void CustomerTotals::add(const pb::CustomerCounts& counts) {
   for (const auto& sent : counts.sent()) bounded_entry(customers, sent.customer()).sent += sent.packets();
   for (const pb::Loss& loss : counts.losses()) {

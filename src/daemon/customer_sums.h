@@ -44,6 +44,8 @@ struct CustomerTotals {
   static constexpr size_t kMostNames = 256;
   static constexpr const char* kTheRest = "*";
 
+  // A rate misses what a series is born with, so each begins at 0 as soon as its name is known.
+  void expect(const std::string& customer);
   void add(const pb::CustomerCounts& counts);
 
   HashMap<std::string, Customer> customers;

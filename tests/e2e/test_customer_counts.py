@@ -10,7 +10,7 @@ import pytest
 from known_bug import known_bug
 from namespaces import eventually, needs_root, needs_strace
 from plain_mesh import BIN, ROOT, Mesh, Router
-from test_complaint import explain, figures, send_as_acme
+from test_complaint import explain, figures, metrics, send_as_acme
 
 pytestmark = needs_root
 ACME = {"acme": ["10.1.7.0/24"]}
@@ -41,6 +41,17 @@ def send_and_await_the_write(mesh: Mesh, packets: int) -> None:
 
 
 @pytest.mark.usefixtures("either_reboot")
+def test_a_customers_series_are_there_before_its_first_loss_so_that_a_rate_shows_it(pair: Mesh) -> None:
+    pair.start()
+    a = pair["a"]
+    lost = 'tallymesh_customer_lost_packets_total{{customer="{}",cause="egress"}}'.format
+    assert [metrics(a).get(lost(name)) for name in ("acme", "other", "later")] == [0, 0, None]
+    pair.entry("a")["settings"] = {"customers": ACME | {"later": ["10.1.8.0/24"]}}
+    pair.keygen()
+    assert a.ask("reload") == {}
+    assert metrics(a).get(lost("later")) == 0
+
+
 def test_counts_outlast_a_loss_of_power(pair):
     a, _ = pair
     mount = f"mount -o loop,commit=600 {pair.folder}/image {a.state}"
