@@ -55,7 +55,6 @@ void Daemon::Loop::serve_noc() try {
 }
 
 void Daemon::Loop::reload(const ControlServer::Reply& reply) {
-  events_->reopen();
   reloader_.reload(std::bind_front(&Loop::end_reload, this, reply));
 }
 

@@ -49,6 +49,21 @@ TEST(EventLog, WritesWhatItHasGatheredInOrderThoughItIsNeverHandedOver) {
   EXPECT_THAT(names, testing::ElementsAre("stored", "excluded", "announced"));
 }
 
+TEST(EventLog, GoesOnInTheRenamedFileUntilItCanMakeANewOne) {
+  const TempFolder folder;
+  EventLog log(folder / "events.jsonl");
+  fs::rename(folder / "events.jsonl", folder / "events.jsonl.1");
+  fs::create_directory(folder / "events.jsonl");
+  for (const char* name : {"stored", "excluded"}) log.record(event_named(name));
+  log.flush();
+  fs::remove(folder / "events.jsonl");
+  log.record(event_named("announced"));
+  log.flush();
+  EXPECT_EQ(read_json_lines(folder / "events.jsonl.1").size(), 2);
+  EXPECT_EQ(read_json_lines(folder / "events.jsonl").size(), 1);
+  EXPECT_EQ(log.alarms(), 1);
+}
+
 TEST(EventLog, RaisesOneAlarmWhenTheDiskIsFull) {
   EventLog log("/dev/full");
   log.record(event_named("epoch"));

@@ -1,11 +1,12 @@
 """What an operator does to running routers: restarts, reloads, new routers and new keys, all under traffic."""
 import json
+import shutil
 import signal
 import subprocess
 
 import pytest
 from namespaces import eventually, needs_root
-from plain_mesh import BIN, Mesh, Stream
+from plain_mesh import BIN, ROOT, Mesh, Stream
 
 pytestmark = needs_root
 RING = {"a-b": 1, "b-c": 1, "c-d": 1, "d-e": 1, "e-a": 1}
@@ -92,6 +93,19 @@ def test_a_reload_changes_the_kernels_routes_and_reopens_the_events_file(ring):
     assert a.ask("reload") == {}
     routes = a.host.run("ip route show dev tally0; ip -6 route show dev tally0")
     assert {line.split()[0] for line in routes.splitlines()} == {"10.3.0.0/16", "2001:db8:3::/48", "fe80::/64"}
+    eventually(lambda: a.events("epoch"), "an epoch in the new file")
+
+
+@pytest.mark.skipif(not shutil.which("logrotate"), reason="logrotate is missing")
+def test_the_packaged_rotation_keeps_the_old_events_file_whole_and_a_new_one_follows(ring: Mesh) -> None:
+    a = ring["a"]
+    events, rules = a.folder / "events.jsonl", a.folder / "logrotate"
+    packaged = (ROOT / "packaging/logrotate").read_text().replace("su tallymesh tallymesh", "su root root")
+    rules.write_text(packaged.replace("/var/log/tallymesh/events.jsonl", f'"{events}"'))
+    rules.chmod(0o644)
+    written_to = events.stat().st_ino
+    a.host.run(f"logrotate --force --state {a.folder}/rotations {rules}")
+    assert (a.folder / "events.jsonl.1").stat().st_ino == written_to  # a copy would lack what came after it
     eventually(lambda: a.events("epoch"), "an epoch in the new file")
 
 
