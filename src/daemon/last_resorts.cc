@@ -16,15 +16,26 @@ LastResorts LastResorts::shown_by(std::span<const PlainRoute> own) {
   return shown;
 }
 
-void LastResortFinder::see(const nlmsghdr& message, const RouteChange& route) {
+bool LastResortFinder::see(const nlmsghdr& message, const RouteChange& route) {
   using Kind = RouteChange::Kind;
-  if (route.table != RouteChange::kMainTable || route.source.length != 0 || route.tos != 0) return;
+  if (route.table != RouteChange::kMainTable || route.source.length != 0 || route.tos != 0) return true;
   const bool is_ranked_lower = route.metric > LastResorts::kRank && route.metric < OwnRoutes::kMetricWithSource;
-  if (route.kind != Kind::kDelete &&
-      (is_ranked_lower ? !is_unicast_route_of_bird(message) : is_null_route_of_frr(message)))
-    has_news_ |= routes_.emplace(route.prefix, route.metric).second;
-  else if (route.kind == Kind::kDelete || route.kind == Kind::kReplace)
-    has_news_ |= routes_.erase({route.prefix, route.metric}) > 0;
+  const bool is_added = route.kind != Kind::kDelete &&
+                        (is_ranked_lower ? !is_unicast_route_of_bird(message) : is_null_route_of_frr(message));
+  const std::pair key(route.prefix, route.metric);
+  const bool was_known = routes_.contains(key);
+  if (!is_added && !was_known) return true;
+
+  std::set<uint32_t>& known = routes_[key];
+  const bool is_sure = route.kind != Kind::kReplace || known.size() <= 1;
+  if (route.kind == Kind::kReplace) known.clear();
+  for (const RouteChange::Hop& hop : route.hops) {
+    if (is_added) known.insert(hop.route);
+    if (route.kind == Kind::kDelete) known.erase(hop.route);
+  }
+  has_news_ |= !was_known || known.empty();
+  if (known.empty()) routes_.erase(key);
+  return is_sure;
 }
 
 void LastResortFinder::forget() {
@@ -35,8 +46,8 @@ void LastResortFinder::forget() {
 std::optional<LastResorts> LastResortFinder::take_news() {
   if (!std::exchange(has_news_, false)) return std::nullopt;
   LastResorts all;
-  for (const auto& [prefix, metric] : routes_)
-    (metric > LastResorts::kRank ? all.ranked_lower : all.null_routed).insert(prefix);
+  for (const auto& [key, known] : routes_)
+    (key.second > LastResorts::kRank ? all.ranked_lower : all.null_routed).insert(key.first);
   return all;
 }
 

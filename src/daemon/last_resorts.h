@@ -22,16 +22,16 @@ struct LastResorts {
 // Finds them among the kernel's messages.
 class LastResortFinder {
  public:
-  void see(const nlmsghdr& message, const RouteChange& route);
+  // False if all routes must be read again, as the kernel does not say which of several it has replaced.
+  [[nodiscard]] bool see(const nlmsghdr& message, const RouteChange& route);
   // Before all routes are read again.
   void forget();
   // Empty if they are as at an earlier call.
   std::optional<LastResorts> take_news();
 
  private:
-  using Routes = absl::flat_hash_set<std::pair<wire::Prefix, uint32_t>>;  // with their metrics
-
-  Routes routes_;
+  // By prefix and metric, as RouteChange::Hop tells them apart.
+  absl::flat_hash_map<std::pair<wire::Prefix, uint32_t>, std::set<uint32_t>> routes_;
   bool has_news_ = true;
 };
 

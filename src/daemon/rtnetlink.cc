@@ -273,9 +273,16 @@ bool is_unicast_route_of_bird(const nlmsghdr& message) {
 }
 
 bool is_null_route_of_frr(const nlmsghdr& message) {
-  constexpr uint8_t kFrrStatic = 196;
-  const auto route = header_of<rtmsg>(message);
-  return route.rtm_protocol == kFrrStatic && route.rtm_type != RTN_UNICAST;
+  constexpr uint8_t kLastOfFrr = 198;  // from RTPROT_BGP on, each of its daemons has a number (frr.conf in rt_protos.d)
+  const uint8_t protocol = header_of<rtmsg>(message).rtm_protocol;
+  const bool is_of_frr =
+      protocol == RTPROT_ZEBRA || protocol == RTPROT_BABEL || (protocol >= RTPROT_BGP && protocol <= kLastOfFrr);
+  return is_of_frr && discards(message);
+}
+
+bool discards(const nlmsghdr& message) {
+  const uint8_t type = header_of<rtmsg>(message).rtm_type;
+  return type == RTN_BLACKHOLE || type == RTN_UNREACHABLE || type == RTN_PROHIBIT;
 }
 
 Ways ways_in(const nlmsghdr& message) {

@@ -41,6 +41,7 @@ inline constexpr uint32_t kAnyTable = 0;
 std::optional<uint32_t> table_in(const nlmsghdr& message);
 bool is_unicast_route_of_bird(const nlmsghdr& message);
 bool is_null_route_of_frr(const nlmsghdr& message);
+bool discards(const nlmsghdr& message);  // as a black hole does
 
 // What a route or a nexthop object leads to.
 struct Ways {

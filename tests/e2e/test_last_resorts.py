@@ -54,6 +54,39 @@ def test_a_null_route_of_frr_loses_and_a_route_that_replaces_it_wins(
     eventually(lambda: "to-b" in way(a, address), "FRR's other route to win")
 
 
+@FAMILIES
+def test_the_null_route_of_a_bgp_aggregate_loses(pair: Mesh, prefix: str, address: str, gateway: str) -> None:
+    a, _ = pair
+    pair.start()
+    frr = Frr(a, [], 100)
+    frr.announce(*a.prefixes)
+    lines = ["configure", "router bgp 64500", f"address-family ipv{6 if ':' in prefix else 4} unicast",
+             f"aggregate-address {prefix}"]
+    a.host.run(f"vtysh --vty_socket {frr.folder} " + " ".join(f"-c '{line}'" for line in lines))
+    eventually(lambda: f"blackhole {prefix}" in a.host.run("ip route; ip -6 route"), "FRR to install its route")
+    eventually(lambda: "tally0" in way(a, address), "the mesh to win")
+    a.host.run(f"ping -c 1 -i 0.1 -w 30 {address}")
+
+
+@FAMILIES
+def test_a_last_resort_loses_until_the_last_of_its_metric_has_gone(
+    pair: Mesh, prefix: str, address: str, gateway: str
+) -> None:
+    a, _ = pair
+    one, another = (f"{prefix} via {hop} dev to-b metric 9999" for hop in (gateway, gateway + "2"))
+    other_prefix = "2001:db8::/32" if ":" not in prefix else "10.0.0.0/8"
+    a.host.run(f"ip route add {one}; ip route append {another}")
+    pair.start()
+    eventually(lambda: "tally0" in way(a, address), "the mesh to win")
+    a.host.run(f"ip route delete {one}; ip route add blackhole {other_prefix} metric 9999")
+    eventually(lambda: "metric 2048" in a.host.run(f"ip -{6 if ':' in other_prefix else 4} route show {other_prefix}"),
+               "the router to have heard of both")
+    assert a.ask("reload") == {}  # which waits for that look to end
+    assert "tally0" in way(a, address)
+    a.host.run(f"ip route delete {another}; ip route delete blackhole {other_prefix} metric 9999")
+    eventually(lambda: "metric 2048" not in own_routes(a), "the second routes to go")
+
+
 def test_a_restart_lets_no_packet_take_a_last_resort(pair: Mesh) -> None:
     a, b = pair
     a.host.run("ip route add 10.0.0.0/8 via 198.18.1.2 metric 9999")
@@ -77,3 +110,13 @@ def test_an_aggregate_leaves_a_router_the_customers_that_it_reaches_by_a_last_re
     pair.start()
     eventually(lambda: "tally0" in way(a, "10.200.0.1"), "the aggregate's parts")
     assert "c192.0.2" in way(a, "10.1.5.1")
+
+
+def test_an_aggregate_stays_in_parts_beside_frrs_null_route_for_it(pair: Mesh) -> None:
+    a, b = pair
+    del pair.description["settings"]["routes"]
+    b.prefixes.append("10.0.0.0/8")
+    a.host.run("ip route add blackhole 10.0.0.0/8 proto 186 metric 20")
+    pair.start()
+    eventually(lambda: "tally0" in way(a, "10.200.0.1"), "the mesh to win")
+    eventually(lambda: "tally0" not in way(a, "10.1.5.1") and "10.128.0.0/9" in own_routes(a), "the aggregate's parts")
