@@ -104,6 +104,18 @@ auto ask_for_route(const wire::Address& destination, const Origin& origin, unsig
 
 std::set<unsigned> devices_in(const nlmsghdr& answer) { return devices_of(ways_in(answer)); }
 
+// Zeros match all.
+void dump_routes_like(const rtmsg& filter, unsigned device, const VisitMessage& visit, const std::string& what) {
+  const Descriptor socket = open_netlink();
+  const int on = 1;
+  checked(::setsockopt(socket.get(), SOL_NETLINK, NETLINK_GET_STRICT_CHK, &on, sizeof on), what);
+  Buffer bytes(1024);
+  nlmsghdr* request = begin_request(bytes, RTM_GETROUTE, NLM_F_DUMP);
+  *static_cast<rtmsg*>(mnl_nlmsg_put_extra_header(request, sizeof(rtmsg))) = filter;
+  if (device != 0) mnl_attr_put_u32(request, RTA_OIF, device);
+  read_dump(socket.get(), Bytes(bytes).first(request->nlmsg_len), visit, what);
+}
+
 }  // namespace
 
 int visit_messages(Bytes bytes, VisitMessage visit) {
@@ -168,23 +180,26 @@ void remove_address(unsigned device, const wire::Address& address, const std::st
 
 // The kernel itself leaves out other devices' routes, and a daemon's, of which there may be a million.
 std::vector<PlainRoute> read_plain_routes(unsigned device) {
-  const std::string what = "read the routes into the mesh";
-  const Descriptor socket = open_netlink();
-  const int on = 1;
-  checked(::setsockopt(socket.get(), SOL_NETLINK, NETLINK_GET_STRICT_CHK, &on, sizeof on), what);
   std::vector<PlainRoute> routes;
   const auto note = [&](const nlmsghdr& message) {
     if (const auto route = plain_route_in(message, device)) routes.push_back(*route);
   };
-  for (const uint8_t family : {AF_INET, AF_INET6}) {
-    Buffer bytes(1024);
-    nlmsghdr* request = begin_request(bytes, RTM_GETROUTE, NLM_F_DUMP);
-    auto& header = *static_cast<rtmsg*>(mnl_nlmsg_put_extra_header(request, sizeof(rtmsg)));
-    header.rtm_family = family;
-    header.rtm_protocol = RTPROT_BOOT;
-    mnl_attr_put_u32(request, RTA_OIF, device);
-    read_dump(socket.get(), Bytes(bytes).first(request->nlmsg_len), note, what);
-  }
+  for (const uint8_t family : {AF_INET, AF_INET6})
+    dump_routes_like({.rtm_family = family, .rtm_protocol = RTPROT_BOOT}, device, note,
+                     "read the routes into the mesh");
+  return routes;
+}
+
+std::vector<PlainRoute> read_discarding_routes(bool is_ipv4, bool with_objects) {
+  std::vector<PlainRoute> routes;
+  const auto note = [&](const nlmsghdr& message) {
+    if (!discards(message) || table_in(message) != RT_TABLE_MAIN) return;
+    if (const auto route = prefix_and_metric_in(message)) routes.push_back(*route);
+  };
+  using Types = std::vector<uint8_t>;
+  const uint8_t family = is_ipv4 ? AF_INET : AF_INET6;
+  for (const uint8_t type : with_objects ? Types{RTN_UNSPEC} : Types{RTN_BLACKHOLE, RTN_UNREACHABLE, RTN_PROHIBIT})
+    dump_routes_like({.rtm_family = family, .rtm_type = type}, 0, note, "read the host's black holes");
   return routes;
 }
 
@@ -194,8 +209,11 @@ void add_route(unsigned device, const PlainRoute& route) {
 
 void remove_route(unsigned device, const PlainRoute& route) { change_route(RTM_DELROUTE, 0, device, route); }
 
-std::optional<PlainRoute> route_towards(const wire::Address& destination) {
-  return ask_for_route(destination, {}, RTM_F_FIB_MATCH, prefix_and_metric_in);
+RouteLookup route_towards(const wire::Address& destination) {
+  return ask_for_route(destination, {}, RTM_F_FIB_MATCH, [](const nlmsghdr& answer) {
+    const int error = answer.nlmsg_type == NLMSG_ERROR ? -load<int>(payload_after(answer, 0).data()) : 0;
+    return RouteLookup{prefix_and_metric_in(answer), error == EINVAL || error == EHOSTUNREACH || error == EACCES};
+  });
 }
 
 std::optional<uint32_t> table_towards(const wire::Address& destination, const Origin& origin) {

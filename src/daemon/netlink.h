@@ -39,8 +39,16 @@ std::vector<PlainRoute> read_plain_routes(unsigned device);
 void add_route(unsigned device, const PlainRoute& route);
 void remove_route(unsigned device, const PlainRoute& route);
 
-// The prefix and metric of the route by which this host would now send there. Empty if it would not.
-std::optional<PlainRoute> route_towards(const wire::Address& destination);
+// The main table's black holes and the like. To find those that lead to a nexthop object, the kernel must hand over
+// all routes. Throws std::system_error.
+std::vector<PlainRoute> read_discarding_routes(bool is_ipv4, bool with_objects);
+
+struct RouteLookup {
+  std::optional<PlainRoute> route;  // its prefix and metric
+  bool is_discarded = false;        // by a route or a rule that the kernel does not name
+};
+// By which this host would now send there.
+RouteLookup route_towards(const wire::Address& destination);
 // What policy rules see of a packet, beside its destination.
 struct Origin {
   wire::Address source{};

@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include "daemon/host_routes.h"
 #include "daemon/interfaces.h"
 #include "daemon/log.h"
 #include "daemon/netlink.h"
@@ -19,33 +20,12 @@ constexpr Duration kLongestPause = 10s;
 constexpr int kPausePerWork = 100;
 constexpr Duration kBurstOfNews = 5ms;
 constexpr Duration kTimeToMissRoutes = 1s;
-constexpr int kMostQuestions = 16;  // about one prefix
 
 // Earlier versions gave it to addresses that they copied to the device, which outlives an upgrade.
 constexpr uint32_t kFormerMetric = 2048;
 
 bool is_for_lack_of_ipv6(const std::system_error& error) {
   return error.code() == std::errc::permission_denied || error.code() == std::errc::operation_not_supported;
-}
-
-// The length of the host's longest route that holds all of the prefix, or 0 if none shows. The kernel answers only for
-// one address at a time, so the routes within the prefix are stepped over. A last resort counts as one bit shorter,
-// as it loses to an aggregate of its own length.
-uint8_t length_of_hosts_route(const LastResorts& last_resorts, const wire::Prefix& prefix) {
-  wire::Address address = prefix.address;
-  for (int asked = 0; asked < kMostQuestions; ++asked) {
-    const auto route = route_towards(address);
-    if (!route) return 0;
-    if (route->prefix.length <= prefix.length) {
-      if (OwnRoutes::is_own(route->metric) || route->prefix.length == 0) return 0;
-      return route->prefix.length -
-             (route->metric > LastResorts::kRank && last_resorts.ranked_lower.contains(route->prefix));
-    }
-    address = last_address_in(wire::Prefix::covering(address, route->prefix.length));
-    if (address == last_address_in(prefix)) return prefix.length;
-    for (auto byte = address.rbegin(); ++*byte == 0;) ++byte;
-  }
-  return 0;
 }
 
 }  // namespace
@@ -195,7 +175,8 @@ OwnRoutes::Prefixes OwnRoutes::wanted_prefixes(const LastResorts& last_resorts) 
   if (!terms_.splits) return whole;
   Prefixes kept_out = terms_.certified;
   std::ranges::copy(terms_.neighbors, std::back_inserter(kept_out));
-  return route_around(whole, kept_out, std::bind_front(length_of_hosts_route, std::cref(last_resorts)));
+  HostRoutes host(last_resorts);
+  return route_around(whole, kept_out, std::bind_front(&HostRoutes::length_for, &host));
 }
 
 std::vector<PlainRoute> OwnRoutes::read_own_routes() const {

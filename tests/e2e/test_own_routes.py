@@ -195,3 +195,24 @@ def test_an_aggregate_is_in_parts_just_while_it_would_take_a_routers_own_custome
     eventually(lambda: "c192.0.2" in way(a, beside) and aggregate in own_routes(a), "the host's route to win")
     a.host.run(f"ip route delete {between}")
     eventually(lambda: "c192.0.2" in way(a, inside) and "tally0" in way(a, beside), "the parts")
+
+
+@pytest.mark.parametrize("version, routes", [
+    (4, ["blackhole 10.1.0.0/16"]),
+    (4, ["unreachable 10.1.0.0/24"]),
+    (4, ["10.1.0.0/16 nhid 7"]),
+    (4, [f"10.1.{number}.0/24 dev to-b" for number in range(40)]),
+    (6, ["prohibit 2001:db8:1::/48"]),
+    (6, ["blackhole 2001:db8:1::/64"]),
+], ids=["black hole", "part unreachable", "object", "many parts", "prohibited", "part a black hole"])
+def test_routes_within_a_routers_own_prefix_do_not_hide_the_hosts_route_round_it(
+        pair: Mesh, version: int, routes: list[str]) -> None:
+    a, b = pair
+    aggregate, between, beside = {4: ("10.0.0.0/8", "10.0.0.0/12", "10.9.0.2"),
+                                  6: ("2001:db8::/32", "2001:db8::/40", "2001:db8:9::2")}[version]
+    del pair.description["settings"]["routes"]
+    b.prefixes.append(aggregate)
+    a.host.run("ip nexthop add id 7 blackhole")
+    a.host.run("; ".join(f"ip route add {route}" for route in [f"{between} dev to-b", *routes]))
+    pair.start()
+    assert aggregate in own_routes(a) and "to-b" in way(a, beside)
