@@ -6,6 +6,7 @@
 #include <linux/netfilter.h>
 #include <linux/netfilter/nf_tables.h>
 #include <linux/netfilter/nfnetlink.h>
+#include <linux/netfilter/nfnetlink_conntrack.h>
 #include <nftables/libnftables.h>
 
 #include <mutex>
@@ -160,6 +161,21 @@ std::string is_one_of(const std::set<unsigned>& devices) {
   std::vector<unsigned> numbers(devices.begin(), devices.end());
   for (unsigned& number : numbers) number |= kNoDevices;
   return fmt::format("| {} == {{ {} }}", kNoDevices, fmt::join(numbers, ", "));
+}
+
+// The packaged service does not see /proc/sys, which has this number too.
+bool has_tracked_connections() {
+  const Descriptor socket(::socket(AF_NETLINK, SOCK_RAW | SOCK_CLOEXEC, NETLINK_NETFILTER));
+  const Buffer question = netfilter_request(NFNL_SUBSYS_CTNETLINK << 8 | IPCTNL_MSG_CT_GET_STATS, 0, {});
+  if (::send(socket.get(), question.data(), question.size(), 0) < 0) return false;
+  alignas(nlmsghdr) std::array<uint8_t, 1024> bytes;
+  const ssize_t size = ::recv(socket.get(), bytes.data(), bytes.size(), MSG_DONTWAIT);
+  bool has_any = false;
+  visit_messages(Bytes(bytes).first(std::max<ssize_t>(size, 0)), [&](const nlmsghdr& message) {
+    const Bytes count = value_of(payload_after(message, sizeof(nfgenmsg)), CTA_STATS_GLOBAL_ENTRIES);
+    has_any = count.size() == sizeof(uint32_t) && load<uint32_t>(count.data()) != 0;
+  });
+  return has_any;
 }
 
 Descriptor open_nftables(const std::string& what) {

@@ -32,6 +32,9 @@ std::optional<Buffer> take_value(const Descriptor& socket);
 // What follows `iif` or `oif` in a rule for the devices with these indexes, whatever they are named later.
 std::string is_one_of(const std::set<unsigned>& devices);
 
+// Whether the kernel tracks any connection now. False if it cannot be asked.
+bool has_tracked_connections();
+
 // The rest throws std::runtime_error, saying that `what` could not be done.
 Descriptor open_nftables(const std::string& what);
 

@@ -3,8 +3,6 @@
 #include <fmt/format.h>
 #include <net/if.h>
 
-#include <fstream>
-
 #include "base/codec.h"
 #include "daemon/turns.h"
 
@@ -133,12 +131,6 @@ std::string origin_rules(unsigned device, bool reads_connections) {
              last, tun);
 }
 
-// A rule that reads connections would turn their tracking on.
-bool tracks_connections() {
-  uint64_t count = 0;
-  return std::ifstream("/proc/sys/net/netfilter/nf_conntrack_count") >> count && count > 0;
-}
-
 // As kNotedFamilies has it.
 Buffer key_of_origin(Bytes packet, bool is_ipv4, Bytes ports) {
   Buffer key;
@@ -155,7 +147,8 @@ OriginLog::OriginLog(const std::string& tun, unsigned device)
       table_("origins_" + tun + "_locked", "have the kernel note where packets for " + tun + " are from") {}
 
 void OriginLog::keep(bool is_wanted) {
-  reads_connections_ = is_wanted && (reads_connections_ || tracks_connections());
+  // A rule that reads connections would turn their tracking on.
+  reads_connections_ = is_wanted && (reads_connections_ || has_tracked_connections());
   std::string rules = is_wanted ? origin_rules(device_, reads_connections_) : "";
   if (rules == rules_) return;
   kept_since_ = Instant::max();

@@ -29,6 +29,7 @@ def bereft(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Sites]:
     with Mesh(folder, {"a-red": 1, "a-blue": 1}) as mesh:
         sites = WithoutBlue(mesh)
         sites.a.host.run("sysctl -qw net.ipv{4,6}.fib_multipath_hash_policy=1")
+        sites.a.host.run("mount -t tmpfs tmpfs /proc/sys/net/netfilter")  # the packaged service sees no /proc/sys
         mesh.start()
         mesh["blue"].kill()
         eventually(lambda: sites.a.status()["reachable_routers"] == 2, "a to miss blue")
