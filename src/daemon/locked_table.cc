@@ -13,12 +13,24 @@ LockedTable::LockedTable(const std::string& name, const std::string& purpose)
 
 bool LockedTable::set(const std::string& contents) {
   if (contents == contents_) return false;
-  std::vector<NftMessage> messages;
-  if (!contents.empty()) messages = compiler_.compile(contents);
-  if (!contents_.empty()) messages.insert(messages.begin(), NftMessage{NFT_MSG_DELTABLE});
-  change(messages);
+  std::vector<NftMessage> compiled;
+  if (!contents.empty()) compiled = compiler_.compile(contents);
+  if (contents.empty() || contents_.empty() || !convert_to(compiled)) {
+    std::vector<NftMessage> messages = compiled;
+    if (!contents_.empty()) messages.insert(messages.begin(), NftMessage{NFT_MSG_DELTABLE});
+    change(messages);
+  }
   contents_ = contents;
+  compiled_ = std::move(compiled);
   return true;
+}
+
+// New rules matter more than old notes, so a kernel that refuses this is given a new table.
+bool LockedTable::convert_to(const std::vector<NftMessage>& compiled) try {
+  change(conversion(compiled_, compiled));
+  return true;
+} catch (const std::runtime_error&) {
+  return false;
 }
 
 uint64_t LockedTable::packets_counted_in(const std::string& chain) const {

@@ -19,7 +19,7 @@ class LockedTable {
   LockedTable(const std::string& name, const std::string& purpose);
 
   // Its sets and chains, or nothing if there is to be no such table. They replace the old ones at once, or not at all.
-  // False if they are those that it has.
+  // False if they are those that it has. What rules have noted in a set stays, if that set does.
   bool set(const std::string& contents);
 
   // By the rules of that chain, since the table was last replaced.
@@ -36,11 +36,13 @@ class LockedTable {
 
  private:
   std::unique_lock<std::mutex> ask_for(const std::string& set, const Buffer& key) const;
+  bool convert_to(const std::vector<NftMessage>& compiled);
   void change(const std::vector<NftMessage>& messages);
 
   std::string name_;
   std::string purpose_;
   std::string contents_;
+  std::vector<NftMessage> compiled_;
   mutable std::mutex mutex_;  // for the socket: older kernels show elements to no other
   Descriptor owner_;
   TableCompiler compiler_;

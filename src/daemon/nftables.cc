@@ -112,6 +112,22 @@ std::vector<NftMessage> read_contents(const Descriptor& socket, const std::strin
   return all;
 }
 
+bool makes_set_with(const NftMessage& message, uint32_t flag) {
+  const Bytes flags = message.type == NFT_MSG_NEWSET ? value_of(message.attributes, NFTA_SET_FLAGS) : Bytes();
+  return flags.size() == sizeof flag && (be32toh(load<uint32_t>(flags.data())) & flag) != 0;
+}
+
+// All but its number in the batch, which read_contents() puts last.
+Bytes definition_of(const NftMessage& set) {
+  return Bytes(set.attributes).first(set.attributes.size() - nft_number(NFTA_SET_ID, 0).size());
+}
+
+bool is_dynamic_set_of(const std::vector<NftMessage>& table, const NftMessage& message) {
+  return makes_set_with(message, NFT_SET_EVAL) && std::ranges::any_of(table, [&](const NftMessage& other) {
+           return other.type == NFT_MSG_NEWSET && std::ranges::equal(definition_of(other), definition_of(message));
+         });
+}
+
 }  // namespace
 
 Buffer NftMessage::about(const std::string& table) const {
@@ -259,6 +275,23 @@ std::vector<NftMessage> TableCompiler::compile(const std::string& contents) {
   std::erase_if(messages,
                 [&](const NftMessage& one) { return as_text(one.attributes).find(draft) != std::string::npos; });
   messages.insert(messages.begin(), {NFT_MSG_NEWTABLE, NLM_F_CREATE, nft_number(NFTA_TABLE_FLAGS, NFT_TABLE_F_OWNER)});
+  return messages;
+}
+
+// Sets without a name go with their rules.
+std::vector<NftMessage> conversion(const std::vector<NftMessage>& from, const std::vector<NftMessage>& to) {
+  std::vector<NftMessage> messages{{NFT_MSG_DELRULE}};
+  for (const NftMessage& old : from) {
+    const auto remove = [&](uint16_t type, uint16_t name) {
+      messages.push_back({.type = type, .attributes = nft_name(name, name_in(old.attributes, name))});
+    };
+    if (old.type == NFT_MSG_NEWCHAIN) remove(NFT_MSG_DELCHAIN, NFTA_CHAIN_NAME);
+    if (old.type == NFT_MSG_NEWSET && !makes_set_with(old, NFT_SET_ANONYMOUS) && !is_dynamic_set_of(to, old))
+      remove(NFT_MSG_DELSET, NFTA_SET_NAME);
+  }
+  std::ranges::copy_if(to, std::back_inserter(messages), [&](const NftMessage& one) {
+    return one.type != NFT_MSG_NEWTABLE && !is_dynamic_set_of(from, one);
+  });
   return messages;
 }
 

@@ -69,4 +69,8 @@ class TableCompiler {
   nft_ctx* library_ = nullptr;
 };
 
+// The messages that turn one compiled table into another. A set that rules fill, and that both have alike, keeps its
+// elements.
+std::vector<NftMessage> conversion(const std::vector<NftMessage>& from, const std::vector<NftMessage>& to);
+
 }  // namespace tallymesh

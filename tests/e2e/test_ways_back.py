@@ -97,6 +97,36 @@ def test_it_hears_nothing_else_from_there_and_no_more_once_the_flow_has_left_the
         assert heard() == 0
 
 
+def connection_by_rule(mesh: Mesh, version: int) -> tuple[socket.socket, socket.socket]:
+    """Its ends at a and at b. Nothing is under way, so a sends no more by itself."""
+    a, b, _ = mesh
+    with reach_by_rule(a, version, "fwmark 7") as first, udp_socket(b.host, BEYOND_B[version], 3784) as far:
+        question_that_arrives(first, far)
+        client, listener = (router.host.socket(far.family, socket.SOCK_STREAM) for router in (a, b))
+    with listener:
+        listener.bind((BEYOND_B[version], 3784))
+        listener.listen()
+        client.setsockopt(socket.SOL_SOCKET, socket.SO_MARK, 7)
+        client.settimeout(30)
+        client.bind((address_of(a, version), 0))
+        client.connect(listener.getsockname())
+        return client, listener.accept()[0]
+
+
+@FAMILIES
+def test_it_goes_on_hearing_them_when_the_guards_rules_change(mesh: Mesh, version: int) -> None:
+    a = mesh["a"]
+    client, server = connection_by_rule(mesh, version)
+    with client, server:
+        for devices in (["to-b", "to-c", "spare"], ["to-b", "to-c"]):
+            mesh.entry("a")["settings"] = {"underlay_devices": devices}
+            mesh.keygen()
+            assert a.ask("reload") == {}
+            eventually(lambda: ("spare" in a.host.run("nft list ruleset")) == ("spare" in devices), "the new rules")
+            server.send(b"news")
+            assert client.recv(100) == b"news"
+
+
 @pytest.mark.parametrize("size", [10, 4000])
 def test_an_answer_for_a_translated_customer_may_come_by_another_ingress(mesh: Mesh, size: int) -> None:
     a, b, c = mesh
