@@ -15,8 +15,8 @@ namespace fs = std::filesystem;
 using Local = asio::local::stream_protocol;
 
 constexpr size_t kLongestRequest = 1 << 20;
-constexpr int kDeepestRequest = 16;  // JSON is copied by recursion
-constexpr std::chrono::seconds kLongestSession{10};
+constexpr int kDeepestRequest = 16;                // JSON is copied by recursion
+constexpr std::chrono::seconds kTimeToAnswer{90};  // longer than any client waits
 constexpr std::chrono::milliseconds kPauseAfterError{100};
 
 // NOLINTNEXTLINE(misc-no-recursion): no deeper than `levels`
@@ -38,29 +38,39 @@ void answer(const ControlServer::Handler& handler, const std::string& text, cons
 
 class Session : public std::enable_shared_from_this<Session> {
  public:
-  explicit Session(Local::socket socket)
-      : socket_(std::move(socket)), deadline_(socket_.get_executor(), kLongestSession) {}
+  Session(Local::socket socket, std::chrono::milliseconds patience)
+      : socket_(std::move(socket)), patience_(patience), deadline_(socket_.get_executor()) {}
 
   void serve(const ControlServer::Handler& handler) {
-    deadline_.async_wait([self = shared_from_this()](std::error_code) { self->socket_.close(); });
+    close_after(patience_);
     asio::async_read_until(socket_, asio::dynamic_buffer(text_, kLongestRequest), '\n',
                            [self = shared_from_this(), &handler](std::error_code error, size_t) {
                              if (error == asio::error::not_found)
                                return self->reply({{"error", "the request is longer than the limit of 1 MiB"}});
+                             self->close_after(kTimeToAnswer);
                              answer(handler, self->text_, [self](const Json& json) { self->reply(json); });
                            });
   }
 
  private:
+  void close_after(std::chrono::milliseconds time) {
+    deadline_.expires_after(time);
+    deadline_.async_wait([self = shared_from_this()](std::error_code) {
+      if (self->deadline_.expiry() <= std::chrono::steady_clock::now()) self->socket_.close();
+    });
+  }
+
   void reply(const Json& json) {
     asio::dispatch(socket_.get_executor(), [self = shared_from_this(), text = json_line(json)]() mutable {
       self->text_ = std::move(text);
+      self->close_after(self->patience_);
       asio::async_write(self->socket_, asio::buffer(self->text_),
-                        [self](std::error_code, size_t) { self->deadline_.cancel(); });
+                        [self](std::error_code, size_t) { self->close_after({}); });
     });
   }
 
   Local::socket socket_;
+  std::chrono::milliseconds patience_;
   asio::steady_timer deadline_;
   std::string text_;
 };
@@ -87,8 +97,8 @@ bool ControlServer::is_in_use(const fs::path& path) {
   return error != asio::error::connection_refused;
 }
 
-ControlServer::ControlServer(asio::io_context& io, fs::path path, Handler handler)
-    : path_(std::move(path)), handler_(std::move(handler)), acceptor_(io, Local()), pause_(io) {
+ControlServer::ControlServer(asio::io_context& io, fs::path path, Handler handler, std::chrono::milliseconds patience)
+    : path_(std::move(path)), handler_(std::move(handler)), patience_(patience), acceptor_(io, Local()), pause_(io) {
   const std::string what = "make the control socket " + path_.string();
   fs::create_directories(path_.parent_path());
   const ShortPath name(path_);
@@ -104,7 +114,7 @@ ControlServer::~ControlServer() { ::unlink(path_.c_str()); }
 
 void ControlServer::accept() {
   acceptor_.async_accept([this](std::error_code error, Local::socket socket) {
-    if (!error) std::make_shared<Session>(std::move(socket))->serve(handler_);
+    if (!error) std::make_shared<Session>(std::move(socket), patience_)->serve(handler_);
     pause_.expires_after(error ? kPauseAfterError : std::chrono::milliseconds::zero());  // out of descriptors
     pause_.async_wait([this](std::error_code) { accept(); });
   });

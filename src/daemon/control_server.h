@@ -22,7 +22,9 @@ class ControlServer {
   using Reply = std::function<void(const Json&)>;
   using Handler = std::function<void(const Json& request, const Reply& reply)>;
 
-  ControlServer(asio::io_context& io, std::filesystem::path path, Handler handler);
+  // A client has `patience` to ask, and as long to take the answer. The handler's time does not count.
+  ControlServer(asio::io_context& io, std::filesystem::path path, Handler handler,
+                std::chrono::milliseconds patience = std::chrono::seconds(10));
   ~ControlServer();
 
   static bool is_in_use(const std::filesystem::path& path);
@@ -32,6 +34,7 @@ class ControlServer {
 
   std::filesystem::path path_;
   Handler handler_;
+  std::chrono::milliseconds patience_;
   asio::local::stream_protocol::acceptor acceptor_;
   asio::steady_timer pause_;
 };

@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include <asio/read.hpp>
 #include <thread>
 
 #include "daemon/control_server.h"
@@ -53,6 +54,24 @@ TEST_F(ControlTest, DoesNotTakeTheSocketOfARunningDaemon) {
   asio::io_context other;
   EXPECT_THROW(ControlServer(other, path, echo), std::system_error);
   EXPECT_NO_THROW(ControlClient(path).status());
+}
+
+TEST(ControlServer, AnswersARequestThatTakesLongerThanAClientMayToAsk) {
+  const TempFolder folder;
+  asio::io_context io;
+  asio::steady_timer work(io);
+  const auto answer_late = [&](const Json& request, const ControlServer::Reply& reply) {
+    work.expires_after(std::chrono::milliseconds(50));
+    work.async_wait([=](std::error_code) { reply(request); });
+  };
+  const ControlServer server(io, folder / "control.sock", answer_late, std::chrono::milliseconds(10));
+  asio::local::stream_protocol::socket client(io);
+  client.connect(ShortPath(folder / "control.sock").text());
+  client.send(asio::buffer(std::string("[]\n")));
+  std::string answer;
+  asio::async_read(client, asio::dynamic_buffer(answer), [&](std::error_code, size_t) { io.stop(); });
+  io.run();
+  EXPECT_EQ(answer, "[]\n");
 }
 
 TEST(ControlClient, SaysWhatToDoWhenNoOneListens) {
