@@ -33,6 +33,10 @@ A fix would send hellos between the batches of a slow send. That was not tried: 
 
 By reading, the test hid one way to fail. Any error of `shred`, as at a folder in `state_dir`, was ignored, and the disk was then not filled. We never saw that happen. Each step is now checked, and so is that the disk is full.
 
+## FRR's floating route
+
+`test_a_route_of_frr_to_the_same_prefix_wins_even_a_floating_one` failed in 2 of 24 runs on a crowded machine. It kept no reference to its FRR, so Python removed the folder with zebra's socket as soon as staticd had made its own, at times before staticd had connected. With a reference, 156 of 156 runs passed.
+
 ## Rows of `promise-check`
 
 | row | play | broke | found |

@@ -35,7 +35,8 @@ def test_a_route_of_frr_to_the_same_prefix_wins_even_a_floating_one(
     pair.entry("a")["settings"] = {"routes": [prefix]}
     pair.start()
     assert "tally0" in way(a, address)
-    Frr(a, [], 100).start("staticd", [f"{'ipv6' if ':' in prefix else 'ip'} route {prefix} {gateway} 250"])
+    frr = Frr(a, [], 100)  # its folder, with zebra's socket, goes when it does
+    frr.start("staticd", [f"{'ipv6' if ':' in prefix else 'ip'} route {prefix} {gateway} 250"])
     eventually(lambda: "to-b" in way(a, address), "FRR to install its route")
 
 
