@@ -101,6 +101,7 @@ written, so they name mechanisms and files that are gone.
 | [own-routes.md](own-routes.md) | The routes into the mesh: their metric, their source, aggregates, and comparing them with the kernel's | Stands |
 | [testing-trains-and-reroute.md](testing-trains-and-reroute.md) | What bad wires, crashes and damaged files did to trains, fast reroute, the store and the roster | Stands |
 | [testing-circuits-and-keys.md](testing-circuits-and-keys.md) | What faults and bad input did to threads, circuits, keys, orders and the NOC | A record |
+| [sanitized-runs.md](sanitized-runs.md) | Real routers with random faults under sanitizers, and how the leads on crashes and hangs ended | Current |
 | [locked-firewall.md](locked-firewall.md) | A firewall that no flush reaches, and that a saved ruleset can hold | Stands |
 | [unnamed-wires.md](unnamed-wires.md) | Asking the operator where a wire cannot be told, and why the guessing stays elsewhere | Stands |
 | [offloads.md](offloads.md) | One TCP flow, and who may drop to keep its queue short | Stands |
