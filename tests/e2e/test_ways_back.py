@@ -127,6 +127,29 @@ def test_it_goes_on_hearing_them_when_the_guards_rules_change(mesh: Mesh, versio
             assert client.recv(100) == b"news"
 
 
+def restart_with_the_rules_route(mesh: Mesh, version: int) -> None:
+    mesh["a"].kill()
+    mesh["a"].start()
+    mesh["a"].host.run(f"ip -{version} route add {BEYOND_B[version]} dev tally0 table 100")
+    mesh.converge()
+
+
+def test_a_flow_that_the_hosts_firewall_marks_is_heard_after_a_restart(mesh: Mesh) -> None:
+    a, b, _ = mesh
+    chain = "type route hook output priority mangle; udp dport 3784 meta mark set 7;"
+    a.host.run(f"nft 'table ip own {{ chain c {{ {chain} }}; }}'; ip route add {BEYOND_B[4]} dev to-c")
+    heard = tally(a.host, "input", "udp sport 3784")
+    with reach_by_rule(a, 4, "fwmark 7") as client, udp_socket(b.host, BEYOND_B[4], 3784) as far:
+        client.setsockopt(socket.SOL_SOCKET, socket.SO_MARK, 0)
+        client.connect(far.getsockname())
+        port = question_that_arrives(client, far)[1]
+        restart_with_the_rules_route(mesh, 4)
+        send_through(a, b, udp(BEYOND_B[4], a.address, ports=(3784, port)))
+    packets = heard()
+    with known_bug("guard-forgets-its-answers"):
+        assert packets > 0
+
+
 @pytest.mark.parametrize("size", [10, 4000])
 def test_an_answer_for_a_translated_customer_may_come_by_another_ingress(mesh: Mesh, size: int) -> None:
     a, b, c = mesh
