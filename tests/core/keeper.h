@@ -171,6 +171,7 @@ class Keeper final : Ledger::Listener {
   }
   void on_durable(const Record& record, RouterId, const ExcludedSet&) override { announced.push_back(record.id()); }
   void on_sealed(Epoch epoch, const std::string& digest) override { sealed[epoch] = digest, on_history(); }
+  void on_superseded(Epoch first, Epoch last, const std::set<std::string>&) override { superseded[first] = last; }
   void on_history() override { mark_ = wall_clock_offset(); }
   Duration wall_clock_offset() const {
     return clock_.mesh().time_since_epoch() - clock_.adjusted() - clock_.now().uptime();
@@ -197,6 +198,7 @@ class Keeper final : Ledger::Listener {
   std::map<std::string, std::string> disk;
   std::vector<std::string> announced;  // what a router would now tell its neighbours
   std::map<Epoch, std::string> sealed;
+  std::map<Epoch, Epoch> superseded;
   int alarms = 0;
   int pardons = 0;
   bool is_behind = false;

@@ -10,7 +10,14 @@ namespace tallymesh::verdict {
 Ranges Ledger::sealed_without(const Record& record) const {
   const auto held = records_.find(record.key);
   const Epoch not_yet_due = oldest_open() + 2;
-  const Epoch end = held == records_.end() ? not_yet_due : std::min(not_yet_due, held->second.epoch);
+  Epoch end = held == records_.end() ? not_yet_due : std::min(not_yet_due, held->second.epoch);
+  // Blame that replaces it was in the seals, though a pardon may have ended that since.
+  if (record.blames()) {
+    for (const Exclusion* known : closed_.on_parts_of(route_of(record.parties))) {
+      if (is_blame(known->verdict) && is_replaced_by(record, known->routers, known->epoch))
+        end = std::min(end, known->epoch);
+    }
+  }
   const Epoch first = is_beyond_horizon(record) && may_count_early(record) ? 0 : record.epoch;
   return first < end ? spent_.own().within(first, end) : Ranges();
 }
