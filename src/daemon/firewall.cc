@@ -18,7 +18,12 @@ size_t place_of_hop_limit(Bytes packet) {
   return packet[0] >> 4 == 4 ? offsetof(iphdr, ttl) : offsetof(ip6_hdr, ip6_hlim);
 }
 
-wire::Address ipv4_in(Bytes key) { return {0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0xff, 0xff, key[0], key[1], key[2], key[3]}; }
+// Of 4 or 16 bytes.
+wire::Address address_in(Bytes part) {
+  wire::Address address{0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0xff, 0xff};
+  std::ranges::copy_backward(part, address.end());
+  return address;
+}
 
 bool is_in_user_namespace() {
   uint32_t inside = 0;
@@ -80,8 +85,29 @@ void Firewall::admit_detours(const std::vector<Interface>& interfaces) {
   // Each transaction makes any nft that is reading the ruleset begin again.
   if (table_.has("may_be_a_detour", tun[0]) != true) table_.add("may_be_a_detour", tun);
   std::vector<Buffer> pairs = table_.keys("unreached");
-  std::erase_if(pairs, [&](Bytes pair) { return device_towards(ipv4_in(pair), ipv4_in(pair.last(4))) != device_; });
+  std::erase_if(pairs, [&](Bytes pair) {
+    return device_towards(address_in(pair.first(4)), address_in(pair.last(4))) != device_;
+  });
   table_.add("detoured", pairs);
+}
+
+// The asker chooses its own port, so a rule on that must not count: it could then reach any listener in any name.
+void Firewall::admit_askers() {
+  for (const auto& [version, size] : {std::pair<std::string, size_t>{"4", 4}, {"6", 16}}) {
+    std::set<Buffer> heard;
+    std::set<Buffer> pairs;
+    for (const Buffer& key : table_.keys("askers" + version)) {
+      const Bytes pair = Bytes(key).first(2 * size);
+      const uint8_t protocol = key[2 * size];
+      const uint16_t port = ntohs(load<uint16_t>(&key[2 * size + 4]));  // each part fills whole registers
+      if (device_of_answers(address_in(pair.first(size)), address_in(pair.last(size)), protocol, port) != device_)
+        continue;
+      heard.insert(key);
+      pairs.emplace(pair.begin(), pair.end());
+    }
+    table_.replace("heard_pairs" + version, pairs);
+    table_.replace("heard" + version, heard);
+  }
 }
 
 bool Firewall::is_warning(Bytes packet) { return packet[place_of_hop_limit(packet)] == 0; }

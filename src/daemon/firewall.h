@@ -28,6 +28,8 @@ class Firewall {
 
   // Lets the host hear from sources that it reaches through the mesh only while a port has no carrier.
   void admit_detours(const std::vector<Interface>& interfaces);
+  // Lets a program that listens hear from sources that only a rule on its port, mark or user leads to through the mesh.
+  void admit_askers();
 
   // Turns a copy of a packet into the word that the host itself must not take that packet, which is to follow at once.
   // Both take what IpHeader::parse accepted.

@@ -21,6 +21,7 @@ namespace {
 //
 // Nor does `fib` know the mark, ports or user by which a policy rule may choose. So a packet also counts as coming from
 // the mesh's side if it answers a flow that the host sends into the mesh. That ends when the flow leaves another way.
+// One that begins a flow is noted, and passes once admit_askers() has found that its listener would answer that way.
 //
 // Only the router knows whether a source is certified to the packet's ingress, and only the kernel whether it will
 // take the packet itself, after any translation. So a packet with another's source follows a warning: a copy with no
@@ -68,6 +69,8 @@ constexpr std::string_view kRules = R"(
   chain from_elsewhere {{
     meta nfproto ipv4 jump answers4
     meta nfproto ipv6 jump answers6
+    meta nfproto ipv4 jump questions4
+    meta nfproto ipv6 jump questions6
     update @unreached {{ ip saddr . ip daddr }}
     ip saddr . ip daddr @detoured accept
     counter drop comment "its source is not reached through the mesh"
@@ -206,6 +209,15 @@ constexpr std::string_view kRulesOfFamily = R"(
     {has_ports} jump note_ports{v}
     goto note_protocol{v}
   }}
+  set askers{v} {{ typeof {question}; flags dynamic, timeout; timeout 1m; size 1024; }}
+  set heard{v} {{ typeof {question}; }}
+  set heard_pairs{v} {{ typeof {pair}; }}
+  chain questions{v} {{
+    {is_later_fragment} {pair} @heard_pairs{v} accept
+    {is_later_fragment} return
+    meta l4proto {{ tcp, udp }} update @askers{v} {{ {question} }}
+    {question} @heard{v} accept
+  }}
   chain answers{v} {{
     {has_ports} goto answers_by_ports{v}
     goto answers_by_protocol{v}
@@ -266,6 +278,7 @@ std::string rules_of_family(int version, const std::string& tun) {
       fmt::arg("is_fragment", is_ipv4 ? "ip frag-off & 0x3fff != 0" : "exthdr frag exists"),
       fmt::arg("is_later_fragment", is_ipv4 ? "ip frag-off & 0x1fff != 0" : "frag frag-off != 0"),
       fmt::arg("pair", fmt::format("{0} saddr . {0} daddr", ip)),
+      fmt::arg("question", fmt::format("{0} saddr . {0} daddr . meta l4proto . th dport", ip)),
       fmt::arg("has_ports", "meta l4proto { tcp, udp, sctp } th dport >= 0"), fmt::arg("short", "@th,0,32 . @th,32,32"),
       fmt::arg("has_header", "@th,32,32 >= 0"), fmt::arg("long", "@th,0,32 . @th,32,128"),
       fmt::arg("is_long", "@th,128,32 >= 0"), fmt::arg("warnings", "flags dynamic, timeout; size 1048576;"),

@@ -42,6 +42,7 @@ HostGuard::Seen HostGuard::look() {
   firewall_.install(policy_, wires);
   wires_.save(policy_);
   firewall_.admit_detours(interfaces);
+  firewall_.admit_askers();
   Addresses own;
   for (const Interface& one : interfaces) {
     if (is_dormant(one.address)) continue;

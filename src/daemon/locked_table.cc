@@ -52,6 +52,16 @@ void LockedTable::add(const std::string& set, const std::vector<Buffer>& keys) {
 
 void LockedTable::clear(const std::string& set) { change({about_elements(NFT_MSG_DELSETELEM, set)}); }
 
+void LockedTable::replace(const std::string& set, const std::set<Buffer>& wanted) {
+  std::set<Buffer> missing = wanted;
+  std::vector<NftMessage> messages;
+  for (const Buffer& key : keys(set)) {
+    if (missing.erase(key) == 0) messages.push_back(about_elements(NFT_MSG_DELSETELEM, set, key));
+  }
+  for (const Buffer& key : missing) messages.push_back(about_elements(NFT_MSG_NEWSETELEM, set, key));
+  if (!messages.empty()) change(messages);
+}
+
 // The kernel has answered, with the element or with an error, by the time that send() returns.
 // The lock is not held if the question could not be sent.
 std::unique_lock<std::mutex> LockedTable::ask_for(const std::string& set, const Buffer& key) const {

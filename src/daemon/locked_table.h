@@ -29,6 +29,8 @@ class LockedTable {
   std::vector<Buffer> keys(const std::string& set) const;
   void add(const std::string& set, const std::vector<Buffer>& keys);
   void clear(const std::string& set);
+  // At once, and not at all if it has just those.
+  void replace(const std::string& set, const std::set<Buffer>& wanted);
   // One question to the kernel, which never waits or throws. Empty if it cannot be asked now.
   std::optional<bool> has(const std::string& set, const Buffer& key) const;
   // The same of a map. It is also empty if there is no such element.

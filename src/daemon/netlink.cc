@@ -1,8 +1,11 @@
 #include "daemon/netlink.h"
 
 #include <libmnl/libmnl.h>
+#include <linux/inet_diag.h>
 #include <linux/nexthop.h>
 #include <linux/rtnetlink.h>
+#include <linux/sock_diag.h>
+#include <netinet/in.h>
 
 #include "base/codec.h"
 #include "daemon/interfaces.h"
@@ -12,7 +15,9 @@
 namespace tallymesh {
 namespace {
 
-Descriptor open_netlink() { return Descriptor(::socket(AF_NETLINK, SOCK_RAW | SOCK_CLOEXEC, NETLINK_ROUTE)); }
+Descriptor open_netlink(int part = NETLINK_ROUTE) {
+  return Descriptor(::socket(AF_NETLINK, SOCK_RAW | SOCK_CLOEXEC, part));
+}
 
 nlmsghdr* begin_request(Buffer& bytes, uint16_t type, uint16_t flags) {
   nlmsghdr* request = mnl_nlmsg_put_header(bytes.data());
@@ -22,8 +27,8 @@ nlmsghdr* begin_request(Buffer& bytes, uint16_t type, uint16_t flags) {
 }
 
 // Sends the request that is in `bytes`, and reads the answer into them. Empty if that fails.
-Bytes exchange_with_kernel(Buffer& bytes) {
-  const Descriptor socket = open_netlink();
+Bytes exchange_with_kernel(Buffer& bytes, int part = NETLINK_ROUTE) {
+  const Descriptor socket = open_netlink(part);
   if (::send(socket.get(), bytes.data(), load<nlmsghdr>(bytes.data()).nlmsg_len, 0) < 0) return {};
   return Bytes(bytes).first(std::max<ssize_t>(0, ::recv(socket.get(), bytes.data(), bytes.size(), MSG_DONTWAIT)));
 }
@@ -93,12 +98,19 @@ auto ask_for_route(const wire::Address& destination, const Origin& origin, unsig
   auto& header = *static_cast<rtmsg*>(mnl_nlmsg_put_extra_header(request, sizeof(rtmsg)));
   header.rtm_family = is_ipv4 ? AF_INET : AF_INET6;
   header.rtm_flags = flags;
+  header.rtm_tos = origin.tos;
   for (const auto& [type, address] : {std::pair{RTA_DST, &destination}, {RTA_SRC, &origin.source}}) {
     const Bytes value = Bytes(*address).last(is_ipv4 ? 4 : 16);
     mnl_attr_put(request, type, value.size(), value.data());
   }
   if (origin.mark != 0) mnl_attr_put_u32(request, RTA_MARK, origin.mark);
   if (origin.device != 0) mnl_attr_put_u32(request, RTA_IIF, origin.device);
+  if (origin.user) mnl_attr_put_u32(request, RTA_UID, *origin.user);
+  if (origin.protocol != 0) {
+    mnl_attr_put_u8(request, RTA_IP_PROTO, origin.protocol);
+    mnl_attr_put_u16(request, RTA_SPORT, htons(origin.source_port));
+    mnl_attr_put_u16(request, RTA_DPORT, htons(origin.destination_port));
+  }
   return exchange_with_kernel(bytes).empty() ? decltype(read(*request))() : read(*request);
 }
 
@@ -114,6 +126,36 @@ void dump_routes_like(const rtmsg& filter, unsigned device, const VisitMessage& 
   *static_cast<rtmsg*>(mnl_nlmsg_put_extra_header(request, sizeof(rtmsg))) = filter;
   if (device != 0) mnl_attr_put_u32(request, RTA_OIF, device);
   read_dump(socket.get(), Bytes(bytes).first(request->nlmsg_len), visit, what);
+}
+
+unsigned first_device_towards(const wire::Address& destination, const Origin& origin) {
+  const std::set<unsigned> devices = ask_for_route(destination, origin, 0, devices_in);
+  return devices.empty() ? 0 : *devices.begin();
+}
+
+// Adds the mark and user of the socket that would take a packet from the asker (sock_diag(7)). False if there is none.
+bool ask_for_listener(const wire::Address& asker, Origin& answer) {
+  const size_t size = wire::is_ipv4(asker) ? 4 : 16;
+  Buffer bytes(8 << 10);
+  nlmsghdr* request = begin_request(bytes, SOCK_DIAG_BY_FAMILY, 0);
+  auto& header = *static_cast<inet_diag_req_v2*>(mnl_nlmsg_put_extra_header(request, sizeof(inet_diag_req_v2)));
+  header.sdiag_family = size == 4 ? AF_INET : AF_INET6;
+  header.sdiag_protocol = answer.protocol;
+  header.id.idiag_cookie[0] = header.id.idiag_cookie[1] = INET_DIAG_NOCOOKIE;
+  header.id.idiag_sport = htons(answer.source_port);
+  std::memcpy(header.id.idiag_src, Bytes(answer.source).last(size).data(), size);
+  std::memcpy(header.id.idiag_dst, Bytes(asker).last(size).data(), size);
+  if (answer.protocol == IPPROTO_UDP) {  // for which the kernel has the ends the other way round
+    std::swap(header.id.idiag_sport, header.id.idiag_dport);
+    std::swap(header.id.idiag_src, header.id.idiag_dst);
+  }
+  if (exchange_with_kernel(bytes, NETLINK_SOCK_DIAG).empty() || request->nlmsg_type != SOCK_DIAG_BY_FAMILY)
+    return false;
+  answer.user = load<inet_diag_msg>(payload_after(*request, 0).data()).idiag_uid;
+  visit_attributes(payload_after(*request, sizeof(inet_diag_msg)), [&](uint16_t type, Bytes value) {
+    if (type == INET_DIAG_MARK) answer.mark = load<uint32_t>(value.data());
+  });
+  return true;
 }
 
 }  // namespace
@@ -221,8 +263,12 @@ std::optional<uint32_t> table_towards(const wire::Address& destination, const Or
 }
 
 unsigned device_towards(const wire::Address& destination, const wire::Address& source) {
-  const std::set<unsigned> devices = ask_for_route(destination, {source}, 0, devices_in);
-  return devices.empty() ? 0 : *devices.begin();
+  return first_device_towards(destination, {source});
+}
+
+unsigned device_of_answers(const wire::Address& asker, const wire::Address& own, uint8_t protocol, uint16_t port) {
+  Origin answer{.source = own, .protocol = protocol, .source_port = port};
+  return ask_for_listener(asker, answer) ? first_device_towards(asker, answer) : 0;
 }
 
 std::set<unsigned> all_devices_towards(const wire::Address& destination, const wire::Address& source) {

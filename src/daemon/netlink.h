@@ -54,12 +54,20 @@ struct Origin {
   wire::Address source{};
   uint32_t mark = 0;
   unsigned device = 0;  // that it came in by, unless this host has sent it
+  uint8_t tos = 0;
+  uint8_t protocol = 0;  // TCP or UDP, if ports are to count
+  uint16_t source_port = 0;
+  uint16_t destination_port = 0;
+  std::optional<uint32_t> user{};  // who owns the socket
 };
 // The table by which this host would now route it. Empty if none would.
 std::optional<uint32_t> table_towards(const wire::Address& destination, const Origin& origin);
 // The index of the device by which this host would now send there, or 0. A source of zeros is left to the kernel.
 // It takes no lock.
 unsigned device_towards(const wire::Address& destination, const wire::Address& source);
+// The same for the answers of the program that listens on that TCP or UDP port, by its socket's mark and user. Rules on
+// the far end's port do not count. 0 if none listens.
+unsigned device_of_answers(const wire::Address& asker, const wire::Address& own, uint8_t protocol, uint16_t port);
 // With those of the route's other next hops, which a hash of the ports may choose.
 std::set<unsigned> all_devices_towards(const wire::Address& destination, const wire::Address& source);
 

@@ -135,14 +135,23 @@ std::optional<bool> NextHopLog::has(const Key& key, const wire::Address& next_ho
 
 std::optional<bool> NextHopLog::has_moved(const Key& key) const { return table_.has("moved_" + key.kind, key.bytes); }
 
-std::vector<uint32_t> NextHopLog::opaque_tables() const {
-  const std::lock_guard lock(opaque_mutex_);
-  return opaque_tables_;
+std::vector<CuriousRule> NextHopLog::curious_rules() const {
+  const std::lock_guard lock(rules_mutex_);
+  return curious_rules_;
 }
 
-std::optional<uint32_t> NextHopLog::table_of(Bytes packet, const wire::IpHeader& header) {
+std::optional<uint32_t> NextHopLog::table_of(Bytes packet, const wire::IpHeader& header,
+                                             absl::FunctionRef<bool(uint32_t)> matters) {
+  OriginLog::Wanted wanted;
+  for (const CuriousRule& rule : curious_rules()) {
+    if (!matters(rule.table)) continue;
+    if (rule.asks_more) return std::nullopt;
+    wanted.ports |= rule.asks_ports;
+    wanted.tos |= rule.asks_tos;
+  }
   if (!wants_origins_.exchange(true)) ::eventfd_write(wake_.get(), 1);
-  const auto origin = origins_.of(packet, header, noted_ports(packet, wire::is_ipv4(header.source)), oldest_packet_);
+  const auto origin =
+      origins_.of(packet, header, noted_ports(packet, wire::is_ipv4(header.source)), wanted, oldest_packet_);
   return origin ? table_towards(header.destination, *origin) : std::nullopt;
 }
 
@@ -182,14 +191,14 @@ void NextHopLog::read_rules() {
   for (ssize_t size = 0; (size = ::recv(rule_changes_.get(), bytes.data(), bytes.size(), 0)) > 0 || errno == ENOBUFS;)
     size < 0 ? void(has_any = true) : void(visit_messages(Bytes(bytes).first(size), look));
   if (std::exchange(has_any, false)) last_policy_ = Instant::max();
-  std::vector<uint32_t> opaque;
+  std::vector<CuriousRule> curious;
   const auto look_closer = [&](const nlmsghdr& message) {
     look(message);
-    if (const auto table = table_of_opaque_rule(message)) opaque.push_back(*table);
+    if (const auto rule = curious_rule_in(message)) curious.push_back(*rule);
   };
   dump_from_kernel(RTM_GETRULE, sizeof(rtmsg), look_closer, "read the kernel's policy rules");
-  const std::lock_guard lock(opaque_mutex_);
-  opaque_tables_.swap(opaque);
+  const std::lock_guard lock(rules_mutex_);
+  curious_rules_.swap(curious);
   last_policy_ = has_any ? Instant::max() : std::min(last_policy_.load(), read_clock());
   is_reading_rules_ = false;
 }

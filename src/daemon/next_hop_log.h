@@ -41,25 +41,25 @@ class NextHopLog {
   // Each is one question to the kernel, and empty if that cannot be asked.
   std::optional<bool> has(const Key& key, const wire::Address& next_hop) const;
   std::optional<bool> has_moved(const Key& key) const;  // to a second next hop, whichever
-  // Those that rules choose by more than is noted. One may be kAnyTable.
-  std::vector<uint32_t> opaque_tables() const;
-  // The table by which the kernel would route that packet again, but for those rules. The first call has the notes
-  // begun that this needs.
-  std::optional<uint32_t> table_of(Bytes packet, const wire::IpHeader& header);
+  // The table by which the kernel would route that packet again. Empty if a rule that asks about more than is noted
+  // leads to a table that `matters`, which may be kAnyTable. The first call has the notes begun that this needs.
+  std::optional<uint32_t> table_of(Bytes packet, const wire::IpHeader& header,
+                                   absl::FunctionRef<bool(uint32_t)> matters);
   // Whether the packet's own note was there for the questions so far.
   bool has_every_note() const;
 
  private:
   void follow(const std::stop_token& stop);
   void read_rules();
+  std::vector<CuriousRule> curious_rules() const;
   void keep(bool is_wanted);
 
   unsigned device_;
   LockedTable table_;
   OriginLog origins_;
   std::atomic<bool> wants_origins_ = false;
-  mutable std::mutex opaque_mutex_;
-  std::vector<uint32_t> opaque_tables_;
+  mutable std::mutex rules_mutex_;
+  std::vector<CuriousRule> curious_rules_;
   Descriptor rule_changes_;
   Descriptor wake_;
   std::atomic<bool> is_reading_rules_ = true;

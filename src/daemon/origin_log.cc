@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 #include <net/if.h>
+#include <netinet/ip.h>
+#include <netinet/ip6.h>
 
 #include "base/codec.h"
 #include "daemon/turns.h"
@@ -48,6 +50,17 @@ constexpr std::string_view kRouted = R"(
     type filter hook {hook} priority -100000
     oif {tun} update @{ip}_routed_{by} {{ {ip} saddr . {ip} daddr . {who} . meta mark }}
     oif {tun} meta l4proto {{ tcp, udp }} update @{ip}_routed_port_{by} {{ {ip} daddr . @th,16,16 . {who} . meta mark }}
+    oif {tun} meta nfproto {nfproto} jump {ip}_header_as_routed
+  }}
+)";
+// Ports and TOS are taken from the packet itself, if one from its source has just been routed with the same. What this
+// host sends may have been routed before it had its TOS.
+constexpr std::string_view kRoutedHeader = R"(
+  set {ip}_routed_ports {{ typeof {ip} saddr . {ip} daddr . @th,0,32; {noted} }}
+  set {ip}_routed_tos {{ typeof {ip} saddr . {ip} daddr . @nh,0,16; {noted} }}
+  chain {ip}_header_as_routed {{
+    iif != 0 update @{ip}_routed_tos {{ {ip} saddr . {ip} daddr . @nh,0,16 }}
+    {has_ports} update @{ip}_routed_ports {{ {ip} saddr . {ip} daddr . @th,0,32 }}
   }}
 )";
 constexpr std::string_view kCheckOfOrigin = R"(
@@ -112,17 +125,20 @@ std::string origin_rules(unsigned device, bool reads_connections) {
     };
     add_sets("source", source);
     add_sets("mark", "meta mark");
+    const std::string_view nfproto = family.ip == "ip" ? "ipv4" : "ipv6";
+    rules += fmt::format(kRoutedHeader, arg("ip", family.ip), arg("has_ports", family.has_ports),
+                         arg("noted", kNotedOrigin));
     for (const Sender& sender : kSenders) {
       add_sets(sender.by, sender.who);
-      rules += fmt::format(kRouted, arg("ip", family.ip), arg("by", sender.by), arg("who", sender.who),
-                           arg("hook", sender.hook), arg("tun", tun), arg("noted", kNotedOrigin));
+      rules +=
+          fmt::format(kRouted, arg("ip", family.ip), arg("by", sender.by), arg("who", sender.who),
+                      arg("hook", sender.hook), arg("nfproto", nfproto), arg("tun", tun), arg("noted", kNotedOrigin));
     }
     rules += fmt::format("set {}_doubt {{ typeof {}; {} }}\n", family.ip, key, kNotedOrigin);
     rules += notes_under(family, fmt::format("{}_ports", family.ip), key, reads_connections);
     rules += notes_under(family, fmt::format("{}_pair", family.ip),
                          fmt::format("{} . {}", family.addresses, family.without_ports), reads_connections);
-    last += fmt::format("meta nfproto {0} jump {1}_pair\n{2} jump {1}_ports\n", family.ip == "ip" ? "ipv4" : "ipv6",
-                        family.ip, family.has_ports);
+    last += fmt::format("meta nfproto {0} jump {1}_pair\n{2} jump {1}_ports\n", nfproto, family.ip, family.has_ports);
   }
   return rules +
          fmt::format(
@@ -157,7 +173,8 @@ void OriginLog::keep(bool is_wanted) {
   if (is_wanted) kept_since_ = read_clock();
 }
 
-std::optional<Origin> OriginLog::of(Bytes packet, const wire::IpHeader& header, Bytes ports, Instant since) const {
+std::optional<Origin> OriginLog::of(Bytes packet, const wire::IpHeader& header, Bytes ports, Wanted wanted,
+                                    Instant since) const {
   const bool is_ipv4 = wire::is_ipv4(header.source);
   const std::string family = is_ipv4 ? "ip_" : "ip6_";
   const Buffer key = key_of_origin(packet, is_ipv4, ports);
@@ -170,9 +187,30 @@ std::optional<Origin> OriginLog::of(Bytes packet, const wire::IpHeader& header, 
   if (!is_whole || table_.has(family + "doubt", key) != false || since < kept_since_.load()) return std::nullopt;
   Origin origin{.source = header.source, .mark = load<uint32_t>(mark.data())};
   std::ranges::copy_backward(source, origin.source.end());
-  if (device.empty()) return origin;
-  origin.device = ::if_nametoindex(std::string(as_text(device)).c_str());
-  return origin.device != 0 ? std::optional(origin) : std::nullopt;
+  if (!device.empty()) origin.device = ::if_nametoindex(std::string(as_text(device)).c_str());
+  const bool is_known = (device.empty() || origin.device != 0) && add_header(origin, packet, header, ports, wanted);
+  return is_known ? std::optional(origin) : std::nullopt;
+}
+
+bool OriginLog::add_header(Origin& origin, Bytes packet, const wire::IpHeader& header, Bytes ports,
+                           Wanted wanted) const {
+  const bool is_ipv4 = wire::is_ipv4(header.source);
+  const auto was_routed_with = [&](const std::string& set, Bytes last) {
+    Buffer key;
+    for (const Bytes part :
+         {Bytes(origin.source).last(is_ipv4 ? 4 : 16), Bytes(header.destination).last(is_ipv4 ? 4 : 16), last})
+      key.insert(key.end(), part.begin(), part.end());
+    return table_.has((is_ipv4 ? "ip_routed_" : "ip6_routed_") + set, key) == true;
+  };
+  if (wanted.ports) {
+    if (ports.empty() || !was_routed_with("ports", ports)) return false;
+    origin.protocol = packet[is_ipv4 ? offsetof(iphdr, protocol) : offsetof(ip6_hdr, ip6_nxt)];
+    origin.source_port = ntohs(load<uint16_t>(ports.data()));
+    origin.destination_port = ntohs(load<uint16_t>(ports.data() + 2));
+  }
+  if (!wanted.tos) return true;
+  origin.tos = (is_ipv4 ? packet[1] : packet[0] << 4 | packet[1] >> 4) & IPTOS_DSCP_MASK;
+  return origin.device != 0 && was_routed_with("tos", std::array<uint8_t, 4>{packet[0], packet[1]});
 }
 
 }  // namespace tallymesh

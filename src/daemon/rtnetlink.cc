@@ -240,7 +240,7 @@ bool is_rule_for_other_table(const nlmsghdr& message) {
   return is_unicast && rule.action == FR_ACT_TO_TBL && rule.table < RT_TABLE_DEFAULT;  // 252 for all over 255
 }
 
-std::optional<uint32_t> table_of_opaque_rule(const nlmsghdr& message) {
+std::optional<CuriousRule> curious_rule_in(const nlmsghdr& message) {
   constexpr std::array kPlain{FRA_DST,
                               FRA_SRC,
                               FRA_IIFNAME,
@@ -254,12 +254,24 @@ std::optional<uint32_t> table_of_opaque_rule(const nlmsghdr& message) {
                               FRA_SUPPRESS_PREFIXLEN,
                               FRA_PAD,
                               FRA_PROTOCOL};
-  const auto rule = header_of<fib_rule_hdr>(message);
-  bool is_plain = rule.tos == 0;
-  visit_attributes(payload_after(message, sizeof(fib_rule_hdr)),
-                   [&](uint16_t type, Bytes) { is_plain &= std::ranges::count(kPlain, type) > 0; });
-  if (is_plain || (rule.action != FR_ACT_TO_TBL && rule.action != FR_ACT_GOTO)) return std::nullopt;
-  return rule.action == FR_ACT_GOTO ? kAnyTable : Attributes(message, sizeof rule).number(FRA_TABLE);
+  constexpr uint16_t kDscp = 25, kSourcePortMask = 28, kDestinationPortMask = 29, kDscpMask = 30;  // since Linux 6.12
+  constexpr std::array<uint16_t, 5> kOfPorts{FRA_IP_PROTO, FRA_SPORT_RANGE, FRA_DPORT_RANGE, kSourcePortMask,
+                                             kDestinationPortMask};
+  const auto header = header_of<fib_rule_hdr>(message);
+  if (header.action != FR_ACT_TO_TBL && header.action != FR_ACT_GOTO) return std::nullopt;
+  CuriousRule rule{
+      .table = header.action == FR_ACT_GOTO ? kAnyTable : Attributes(message, sizeof header).number(FRA_TABLE),
+      .asks_tos = header.tos != 0};
+  visit_attributes(payload_after(message, sizeof header), [&](uint16_t type, Bytes) {
+    if (std::ranges::count(kOfPorts, type) > 0) {
+      rule.asks_ports = true;
+    } else if (type == kDscp || type == kDscpMask) {
+      rule.asks_tos = true;
+    } else if (std::ranges::count(kPlain, type) == 0) {
+      rule.asks_more = true;
+    }
+  });
+  return rule.asks_ports || rule.asks_tos || rule.asks_more ? std::optional(rule) : std::nullopt;
 }
 
 std::optional<uint32_t> table_in(const nlmsghdr& message) {

@@ -32,9 +32,15 @@ std::optional<wire::Address> place_in_ipv6_dump(const nlmsghdr& message);
 // Of a policy rule: whether it leads to a table that a host has none for by default.
 bool is_rule_for_other_table(const nlmsghdr& message);
 
-// If it asks about more than a packet's addresses, mark and incoming device: the table that it leads to, or kAnyTable
-// if it jumps to another rule. Empty too if it refuses the packet.
-std::optional<uint32_t> table_of_opaque_rule(const nlmsghdr& message);
+// A rule that asks about more than a packet's addresses, mark and incoming device.
+struct CuriousRule {
+  uint32_t table = 0;       // that it leads to, or kAnyTable if it jumps to another rule
+  bool asks_ports = false;  // or the protocol
+  bool asks_tos = false;
+  bool asks_more = false;  // as the user
+};
+// Empty too if it refuses the packet.
+std::optional<CuriousRule> curious_rule_in(const nlmsghdr& message);
 inline constexpr uint32_t kAnyTable = 0;
 
 // Of a route.

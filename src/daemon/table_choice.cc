@@ -87,8 +87,8 @@ void TableChoice::add_fallbacks(Bytes packet, const KernelRoutes::Answers& answe
   const auto may_be_its_own = [&](uint32_t table) {
     return table == kAnyTable || has_all(routes_.answer_of(table, admitted_));
   };
-  if (std::ranges::none_of(answers, has_more) || std::ranges::any_of(log_.opaque_tables(), may_be_its_own)) return;
-  const auto table = log_.table_of(packet, admitted_);
+  if (std::ranges::none_of(answers, has_more)) return;
+  const auto table = log_.table_of(packet, admitted_, may_be_its_own);
   const wire::NextHops own = table ? routes_.answer_of(*table, admitted_) : wire::NextHops();
   if (!has_more(own)) return;
   for (const wire::Address& hop : own) {

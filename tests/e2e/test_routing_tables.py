@@ -62,9 +62,9 @@ class Sites:
         self.a.host.run(f"ip route replace 192.0.2.1 via {self.mesh[self.marker].address}")
         eventually(lambda: self.a.egress_for("192.0.2.1") == self.marker, "the router to follow")
 
-    def nft(self, hook: str, rule: str) -> None:
+    def nft(self, hook: str, rule: str, chain: str = "c") -> None:
         rule = rule.format(**self.words, ip="ip" if self.version == 4 else "ip6")
-        self.a.host.run(f"nft 'add table inet host; table inet host {{ chain c {{ type {hook}; {rule}; }}; }}'")
+        self.a.host.run(f"nft 'add table inet host; table inet host {{ chain {chain} {{ type {hook}; {rule}; }}; }}'")
 
     def is_noting_next_hops(self) -> bool:
         return "next_hops_tally0" in self.a.host.run("nft list tables")

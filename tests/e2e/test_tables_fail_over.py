@@ -104,8 +104,29 @@ def test_a_rule_on_ports_for_a_table_that_leads_elsewhere_changes_nothing(sites:
     assert flows_at_red(sites, sites.senders, "red") == {"red": FLOWS, "blue": 0}
 
 
-def test_they_fail_over_beside_a_rule_on_ports(sites: Sites) -> None:
-    sites.ip(BOTH, TO_BLUE, "rule add pref 100 iif from-blue dport 9000 table 1020")
+@pytest.mark.parametrize("selector", ["dport 9000", "sport 1024-65534", "ipproto udp", "tos 0x10"])
+def test_they_fail_over_by_a_rule_on_ports_or_tos(sites: Sites, selector: str) -> None:
+    sites.nft("filter hook prerouting priority mangle", "iifname from-blue {ip} dscp set 4")
+    sites.ip(BOTH, TO_BLUE, f"rule add pref 100 iif from-blue {selector} table 1020")
+    assert flows_at_red(sites, sites.senders, "red") == {"red": FLOWS, "blue": 0}
+    sites.a.host.run("(echo flush ruleset; nft list ruleset) | nft -f -")
+
+
+@pytest.mark.parametrize("selector, hook, change", [
+    ("sport 1024-65534", "nat hook postrouting priority srcnat", "meta l4proto udp masquerade to :600-999"),
+    ("tos 0x10", "filter hook postrouting priority mangle", "{ip} dscp set 0"),
+], ids=["port", "tos"])
+def test_a_header_that_changes_after_routing_passes_no_flow_for_the_main_tables(
+    sites: Sites, selector: str, hook: str, change: str
+) -> None:
+    sites.nft("filter hook prerouting priority mangle", "iifname from-blue {ip} dscp set 4")
+    sites.nft(hook, f"iifname from-blue {change}", chain="d")
+    sites.ip(BOTH, TO_BLUE, f"rule add pref 100 iif from-blue {selector} table 1020")
+    assert flows_at_red(sites, sites.senders, "red") == {"red": FLOWS, "blue": 0}
+
+
+def test_they_fail_over_beside_a_rule_on_users(sites: Sites) -> None:
+    sites.ip(BOTH, TO_BLUE, "rule add pref 100 iif from-blue uidrange 0-0 table 1020")
     arrived = flows_at_red(sites, sites.senders, "red", rounds=100)
     assert arrived["blue"] == 0
     with known_bug("second-table-stops-failover"):

@@ -1,5 +1,6 @@
 """The guard of a judges what comes from the mesh as a's host will: after translation, and by any policy rule."""
 import os
+import select
 import socket
 import struct
 from collections.abc import Iterator
@@ -72,13 +73,75 @@ def test_a_host_that_reaches_the_mesh_by_a_rule_hears_the_answers(mesh: Mesh, ve
             assert len(client.recv(5000)) == size
 
 
-@known_bug("rule-hides-a-listener")
-def test_it_hears_a_question_that_it_would_answer_by_a_rule(mesh: Mesh) -> None:
+def listen_by_rule(a: Router, version: int, rule: str, kind: int, port: int = 4000) -> socket.socket:
+    a.host.run(f"ip -{version} route add {BEYOND_B[version]} dev tally0 table 100")
+    a.host.run(f"ip -{version} rule add pref 100 {rule} lookup 100")
+    listener = a.host.socket(socket.AF_INET6, kind)  # for both families
+    listener.setsockopt(socket.SOL_SOCKET, socket.SO_MARK, 7)
+    os.fchown(listener.fileno(), 1000, 1000)
+    listener.bind(("::", port))
+    listener.settimeout(30)
+    return listener
+
+
+@FAMILIES
+@pytest.mark.parametrize("rule", ["fwmark 7", "ipproto tcp sport 4000", "uidrange 1000-1000"])
+def test_it_accepts_a_connection_that_it_answers_by_a_rule(mesh: Mesh, version: int, rule: str) -> None:
     a, b, _ = mesh
-    heard = tally(a.host, "input", f"ip saddr {BEYOND_B[4]}")
-    with reach_by_rule(a, 4, "fwmark 7") as listener:
-        send_through(a, b, udp(BEYOND_B[4], a.address, ports=(3784, listener.getsockname()[1])))
-    assert heard() > 0
+    a.host.run(f"ip -{version} route add unreachable {BEYOND_B[version]}")
+    family = socket.AF_INET if version == 4 else socket.AF_INET6
+    with listen_by_rule(a, version, rule, socket.SOCK_STREAM) as listener, b.host.socket(family, socket.SOCK_STREAM) as far:
+        listener.listen()
+        far.bind((BEYOND_B[version], 0))
+        far.settimeout(30)
+        far.connect((address_of(a, version), 4000))
+        with listener.accept()[0] as near:
+            near.sendall(b"hello")
+            assert far.recv(100) == b"hello"
+
+
+@FAMILIES
+def test_only_that_listener_hears_from_there_and_only_while_the_rule_lasts(mesh: Mesh, version: int) -> None:
+    a, b, _ = mesh
+    there, here = BEYOND_B[version], address_of(a, version)
+    heard = tally(a.host, "input", "udp dport 4001")
+    a.host.run(f"ip -{version} rule add pref 101 ipproto udp dport 53 lookup 100")  # any sender can choose that port
+    with (
+        listen_by_rule(a, version, "fwmark 7", socket.SOCK_DGRAM) as listener,
+        udp_socket(a.host, here, 4001),
+        udp_socket(b.host, there, 53) as far,
+    ):
+        def large_one_arrives() -> bool:
+            far.sendto(b"question", (here, 4001))
+            far.sendto(bytes(4000), (here, 4000))
+            return bool(select.select([listener], [], [], 0.1)[0]) and len(listener.recv(5000)) == 4000
+
+        eventually(large_one_arrives, "a question")
+        send_through(a, b, udp(there, here, ports=(53, 4001)))
+        assert heard() == 0
+        a.host.run(f"ip -{version} rule delete pref 100")
+        listing = f"nft list ruleset | grep -A2 'set heard{version}'"
+        eventually(lambda: there not in a.host.run(listing), "the guard to close")
+        heard = tally(a.host, "input", "udp dport 4000")
+        send_through(a, b, udp(there, here, ports=(53, 4000)))
+        assert heard() == 0
+
+
+def test_it_hears_the_first_question_that_it_would_answer_by_a_rule(mesh: Mesh) -> None:
+    a, b, _ = mesh
+    with (
+        listen_by_rule(a, 4, "uidrange 1000-1000", socket.SOCK_DGRAM) as listener,
+        udp_socket(b.host, BEYOND_B[4]) as far,
+    ):
+        far.sendto(b"first", (a.address, 4000))
+
+        def some_arrive() -> bool:
+            far.sendto(b"later", (a.address, 4000))
+            return bool(select.select([listener], [], [], 0.1)[0])
+
+        eventually(some_arrive, "a question")
+        with known_bug("rule-hides-a-listener"):
+            assert listener.recv(100) == b"first"
 
 
 @FAMILIES
