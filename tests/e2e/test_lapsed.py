@@ -77,6 +77,19 @@ def test_a_higher_f_needs_the_operators_word_and_what_it_lifts_is_lapsed_until_t
     mesh.await_blame("accused:a:y", "accused:b:y", "accused:x:y")
 
 
+def test_a_conviction_that_falls_as_its_router_starts_lasted_until_then(mesh: SmallMesh) -> None:
+    convict_y(mesh)
+    wait_until(lambda: "convicted:y" in (mesh.folder / "a/state/verdict_events").read_text())
+    assert raise_f(mesh, "--no-convictions").returncode == 0
+    stopped = mesh.status("a")["mesh_time"]
+    mesh.install("a")
+    await_lapsed(mesh, "lapsed:y")
+    wait_until(lambda: mesh.status("a")["state"] == "running")
+    told = json.loads(tally("explain", "--json", *mesh.sockets("a"), check=False).stdout)["verdicts"]
+    [story] = [one for one in told if one["id"] == "convicted:y"]
+    assert story["from"] < stopped < story["until"] and story["may_have_ended_earlier"]
+
+
 def test_a_conviction_that_keygen_upholds_outlasts_the_higher_f(mesh: SmallMesh) -> None:
     convict_y(mesh)
     assert raise_f(mesh, "--uphold", "y", "--lift", "y").returncode == 2
