@@ -90,7 +90,10 @@ def test_it_accepts_a_connection_that_it_answers_by_a_rule(mesh: Mesh, version: 
     a, b, _ = mesh
     a.host.run(f"ip -{version} route add unreachable {BEYOND_B[version]}")
     family = socket.AF_INET if version == 4 else socket.AF_INET6
-    with listen_by_rule(a, version, rule, socket.SOCK_STREAM) as listener, b.host.socket(family, socket.SOCK_STREAM) as far:
+    with (
+        listen_by_rule(a, version, rule, socket.SOCK_STREAM) as listener,
+        b.host.socket(family, socket.SOCK_STREAM) as far,
+    ):
         listener.listen()
         far.bind((BEYOND_B[version], 0))
         far.settimeout(30)
