@@ -1,7 +1,7 @@
 # guard-forgets-its-answers: a change of the guard's rules made a host deaf on its open connections
 
 **State:** partly fixed; the rest was not reached.
-**Known issue:** After `tallyd` restarts, a host that reaches the mesh only by a rule on marks, ports or users hears nothing on an open connection until it sends again.
+**Known issue:** After `tallyd` restarts, a flow that reaches the mesh only by a policy rule loses what its peer sends in the first second or so. If the host's firewall gives it its mark or translates it, it hears nothing until the host sends again.
 
 **How it showed.** Found by a tester. A host reached the mesh by a rule on a mark, and held a TCP connection on which the peer spoke. After a reload that changed `underlay_devices`, 2 of 10 messages arrived.
 
@@ -15,5 +15,8 @@
 
 **Cost.** The router keeps its compiled rules in memory.
 
-**What is left.** The table goes with the process, so a restart still forgets. TCP keepalives end the silence. `test_a_flow_that_the_hosts_firewall_marks_is_heard_after_a_restart` is expected to fail.
+**After a restart.** The table goes with the process. So the guard notes the flows that it refuses, and once a second asks the kernel whether a socket is connected to just that peer, and would send into the mesh. Such a flow counts as sent.
+`test_a_connection_goes_on_hearing_them_after_a_restart` fails without that, and the next test holds the guard shut. It costs up to 1,024 questions a second for each family. A flood of more refused flows than that can put it off.
+
+**What is left.** That second, and flows whose socket does not show their way. TCP keepalives end the silence. `test_a_flow_that_the_hosts_firewall_marks_is_heard_after_a_restart` is expected to fail.
 To have systemd hold the table's socket, as it holds the TUN device, was not tried.

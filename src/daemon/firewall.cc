@@ -25,6 +25,17 @@ wire::Address address_in(Bytes part) {
   return address;
 }
 
+// With the size of an address.
+constexpr std::array<std::pair<char, size_t>, 2> kGuardedFamilies{{{'4', 4}, {'6', 16}}};
+
+// The key has two addresses, the protocol, perhaps the far end's port, and the host's. Each fills whole registers.
+unsigned device_of_answers_in(Bytes key, size_t size) {
+  const auto port = [](Bytes part) { return ntohs(load<uint16_t>(part.data())); };
+  const Bytes ports = key.subspan(2 * size + 4);
+  return device_of_answers(address_in(key.first(size)), address_in(key.subspan(size, size)), key[2 * size],
+                           port(ports.last(4)), ports.size() > 4 ? port(ports) : 0);
+}
+
 bool is_in_user_namespace() {
   uint32_t inside = 0;
   uint32_t outside = 0;
@@ -93,20 +104,33 @@ void Firewall::admit_detours(const std::vector<Interface>& interfaces) {
 
 // The asker chooses its own port, so a rule on that must not count: it could then reach any listener in any name.
 void Firewall::admit_askers() {
-  for (const auto& [version, size] : {std::pair<std::string, size_t>{"4", 4}, {"6", 16}}) {
+  for (const auto& [version, size] : kGuardedFamilies) {
     std::set<Buffer> heard;
     std::set<Buffer> pairs;
-    for (const Buffer& key : table_.keys("askers" + version)) {
+    for (const Buffer& key : table_.keys(fmt::format("askers{}", version))) {
       const Bytes pair = Bytes(key).first(2 * size);
-      const uint8_t protocol = key[2 * size];
-      const uint16_t port = ntohs(load<uint16_t>(&key[2 * size + 4]));  // each part fills whole registers
-      if (device_of_answers(address_in(pair.first(size)), address_in(pair.last(size)), protocol, port) != device_)
-        continue;
+      if (device_of_answers_in(key, size) != device_) continue;
       heard.insert(key);
       pairs.emplace(pair.begin(), pair.end());
     }
-    table_.replace("heard_pairs" + version, pairs);
-    table_.replace("heard" + version, heard);
+    table_.replace(fmt::format("heard_pairs{}", version), pairs);
+    table_.replace(fmt::format("heard{}", version), heard);
+  }
+}
+
+// Each counts as if the host had just sent on it.
+void Firewall::admit_connections() {
+  for (const auto& [version, size] : kGuardedFamilies) {
+    std::vector<Buffer> flows = table_.keys(fmt::format("unknown_flows{}", version));
+    const std::string sent = fmt::format("sent_ports{}", version);
+    std::erase_if(flows, [&, size = size](const Buffer& key) {
+      return table_.has(sent, key) == true || device_of_answers_in(key, size) != device_;
+    });
+    try {
+      table_.add(sent, flows);
+    } catch (const std::runtime_error&) {
+      continue;  // it is full, which must not keep the rest of the guard from following the host
+    }
   }
 }
 

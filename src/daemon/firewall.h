@@ -30,6 +30,8 @@ class Firewall {
   void admit_detours(const std::vector<Interface>& interfaces);
   // Lets a program that listens hear from sources that only a rule on its port, mark or user leads to through the mesh.
   void admit_askers();
+  // The same for a connected socket whose flow it has not seen, or has forgotten.
+  void admit_connections();
 
   // Turns a copy of a packet into the word that the host itself must not take that packet, which is to follow at once.
   // Both take what IpHeader::parse accepted.

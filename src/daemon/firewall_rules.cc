@@ -22,6 +22,7 @@ namespace {
 // Nor does `fib` know the mark, ports or user by which a policy rule may choose. So a packet also counts as coming from
 // the mesh's side if it answers a flow that the host sends into the mesh. That ends when the flow leaves another way.
 // One that begins a flow is noted, and passes once admit_askers() has found that its listener would answer that way.
+// So it is with admit_connections() for a flow that has been forgotten, as by a restart.
 //
 // Only the router knows whether a source is certified to the packet's ingress, and only the kernel whether it will
 // take the packet itself, after any translation. So a packet with another's source follows a warning: a copy with no
@@ -212,11 +213,16 @@ constexpr std::string_view kRulesOfFamily = R"(
   set askers{v} {{ typeof {question}; flags dynamic, timeout; timeout 1m; size 1024; }}
   set heard{v} {{ typeof {question}; }}
   set heard_pairs{v} {{ typeof {pair}; }}
+  set unknown_flows{v} {{
+    type ipv{v}_addr . ipv{v}_addr . inet_proto . inet_service . inet_service
+    flags dynamic, timeout; timeout 10s; size 1024
+  }}
   chain questions{v} {{
     {is_later_fragment} {pair} @heard_pairs{v} accept
     {is_later_fragment} return
     meta l4proto {{ tcp, udp }} update @askers{v} {{ {question} }}
     {question} @heard{v} accept
+    meta l4proto {{ tcp, udp }} update @unknown_flows{v} {{ {pair} . meta l4proto . th sport . th dport }}
   }}
   chain answers{v} {{
     {has_ports} goto answers_by_ports{v}

@@ -43,6 +43,7 @@ HostGuard::Seen HostGuard::look() {
   wires_.save(policy_);
   firewall_.admit_detours(interfaces);
   firewall_.admit_askers();
+  firewall_.admit_connections();
   Addresses own;
   for (const Interface& one : interfaces) {
     if (is_dormant(one.address)) continue;

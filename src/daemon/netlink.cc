@@ -143,6 +143,7 @@ bool ask_for_listener(const wire::Address& asker, Origin& answer) {
   header.sdiag_protocol = answer.protocol;
   header.id.idiag_cookie[0] = header.id.idiag_cookie[1] = INET_DIAG_NOCOOKIE;
   header.id.idiag_sport = htons(answer.source_port);
+  header.id.idiag_dport = htons(answer.destination_port);
   std::memcpy(header.id.idiag_src, Bytes(answer.source).last(size).data(), size);
   std::memcpy(header.id.idiag_dst, Bytes(asker).last(size).data(), size);
   if (answer.protocol == IPPROTO_UDP) {  // for which the kernel has the ends the other way round
@@ -151,7 +152,9 @@ bool ask_for_listener(const wire::Address& asker, Origin& answer) {
   }
   if (exchange_with_kernel(bytes, NETLINK_SOCK_DIAG).empty() || request->nlmsg_type != SOCK_DIAG_BY_FAMILY)
     return false;
-  answer.user = load<inet_diag_msg>(payload_after(*request, 0).data()).idiag_uid;
+  const auto found = load<inet_diag_msg>(payload_after(*request, 0).data());
+  if (ntohs(found.id.idiag_dport) != answer.destination_port) return false;
+  answer.user = found.idiag_uid;
   visit_attributes(payload_after(*request, sizeof(inet_diag_msg)), [&](uint16_t type, Bytes value) {
     if (type == INET_DIAG_MARK) answer.mark = load<uint32_t>(value.data());
   });
@@ -266,8 +269,9 @@ unsigned device_towards(const wire::Address& destination, const wire::Address& s
   return first_device_towards(destination, {source});
 }
 
-unsigned device_of_answers(const wire::Address& asker, const wire::Address& own, uint8_t protocol, uint16_t port) {
-  Origin answer{.source = own, .protocol = protocol, .source_port = port};
+unsigned device_of_answers(const wire::Address& asker, const wire::Address& own, uint8_t protocol, uint16_t port,
+                           uint16_t far_port) {
+  Origin answer{.source = own, .protocol = protocol, .source_port = port, .destination_port = far_port};
   return ask_for_listener(asker, answer) ? first_device_towards(asker, answer) : 0;
 }
 

@@ -66,8 +66,10 @@ std::optional<uint32_t> table_towards(const wire::Address& destination, const Or
 // It takes no lock.
 unsigned device_towards(const wire::Address& destination, const wire::Address& source);
 // The same for the answers of the program that listens on that TCP or UDP port, by its socket's mark and user. Rules on
-// the far end's port do not count. 0 if none listens.
-unsigned device_of_answers(const wire::Address& asker, const wire::Address& own, uint8_t protocol, uint16_t port);
+// the far end's port do not count. 0 if none listens. If that port is given, only a socket that is connected to it
+// counts.
+unsigned device_of_answers(const wire::Address& asker, const wire::Address& own, uint8_t protocol, uint16_t port,
+                           uint16_t far_port);
 // With those of the route's other next hops, which a hash of the ports may choose.
 std::set<unsigned> all_devices_towards(const wire::Address& destination, const wire::Address& source);
 

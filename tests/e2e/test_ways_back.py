@@ -200,6 +200,36 @@ def restart_with_the_rules_route(mesh: Mesh, version: int) -> None:
     mesh.converge()
 
 
+@FAMILIES
+def test_a_connection_goes_on_hearing_them_after_a_restart(mesh: Mesh, version: int) -> None:
+    client, server = connection_by_rule(mesh, version)
+    with client, server:
+        restart_with_the_rules_route(mesh, version)
+        server.send(b"news")
+        assert client.recv(100) == b"news"
+
+
+@FAMILIES
+def test_a_rule_on_the_far_port_lets_only_a_socket_that_is_connected_there_hear(mesh: Mesh, version: int) -> None:
+    a, b, _ = mesh
+    there, here = BEYOND_B[version], address_of(a, version)
+    heard = tally(a.host, "input", "udp dport 4001")
+    with (
+        reach_by_rule(a, version, "ipproto udp dport 3784") as client,
+        udp_socket(a.host, here, 4001),
+        udp_socket(b.host, there, 3784) as far,
+    ):
+        def news_arrives() -> bool:
+            far.sendto(b"question", (here, 4001))
+            far.sendto(b"news", client.getsockname())
+            return bool(select.select([client], [], [], 0.1)[0])
+
+        client.connect((there, 3784))
+        eventually(news_arrives, "the connected socket to hear")
+        send_through(a, b, udp(there, here, ports=(3784, 4001)))
+    assert heard() == 0
+
+
 def test_a_flow_that_the_hosts_firewall_marks_is_heard_after_a_restart(mesh: Mesh) -> None:
     a, b, _ = mesh
     chain = "type route hook output priority mangle; udp dport 3784 meta mark set 7;"
