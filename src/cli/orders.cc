@@ -36,7 +36,10 @@ std::string effect_of(const pb::Order& order) {
     return fmt::format("Routers lift the `lossy` and `unstable` verdicts that hold {}. An order to avoid it ends too.",
                        subject);
   }
-  if (order.lasts_s() == 0) return fmt::format("No order keeps traffic off {} any longer.", subject);
+  if (order.lasts_s() == 0) {
+    return fmt::format("Any order to avoid {} has ended. Orders about {} stay: see `tally show orders`.", subject,
+                       order.names_size() == 1 ? "its links" : "its two routers");
+  }
   // A file has been running since it was signed.
   const int64_t age_s = (MeshTime::clock::now() - MeshTime(order.issued_ms() * 1ms)) / 1s;
   const auto left_s = static_cast<uint32_t>(order.lasts_s() - std::clamp<int64_t>(age_s, 0, order.lasts_s()));

@@ -217,3 +217,10 @@ def test_an_avoid_stays_ended_when_a_new_operators_key_ends_the_clear_that_ended
     for name in mesh.processes:
         shutil.copy(mesh.keys / "operator.pub", mesh.folder / name)
         assert ask(mesh.socket(name), "reload") == {} and mesh.status(name)["orders"] == []
+
+
+def test_undoing_the_order_about_a_link_says_that_one_about_its_router_stays(mesh: SmallMesh) -> None:  # noqa: F811
+    tally("avoid", "x", *mesh.sockets("a"))
+    said = tally("avoid", "x", "a", "--undo", *mesh.sockets("a")).stdout
+    assert "Orders about its two routers stay" in said and "No order" not in said
+    assert [order["routers"] for order in mesh.status("a")["orders"] if order["kind"] == "avoid"] == [["x"]]
