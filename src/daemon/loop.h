@@ -21,6 +21,7 @@
 #include "daemon/egress_drop.h"
 #include "daemon/host_guard.h"
 #include "daemon/learned_routes.h"
+#include "daemon/mesh_folder.h"
 #include "daemon/metrics.h"
 #include "daemon/neighbors.h"
 #include "daemon/noc_server.h"
@@ -166,7 +167,7 @@ class Daemon::Loop final : private Host {
   std::optional<Store> store_;
   RestoreWatch restores_;
   std::optional<Router> router_;
-  CustomerBook customers_{io_, config_.state_dir, config_.router.customers, customer_source()};
+  CustomerBook customers_{io_, mesh_folder(config_), config_.router.customers, customer_source()};
   EdgeDrops edge_drops_;
   std::vector<std::string> unsaved_evidence_;
   uint64_t last_ticket_ = 0;

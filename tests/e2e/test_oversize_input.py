@@ -135,7 +135,8 @@ def test_a_router_starts_and_forwards_without_the_files_beside_its_ledger(tmp_pa
         a, b = pair
         pair.keygen()
         a.state.mkdir()
-        for name in ("wires", "learned_routes", "verdict_events", "customers.names", "customers-1.counts", "commits"):
+        for name in ("wires", "learned_routes", "verdict_events", "customers.names", "customers-1.counts", "commits",
+                     "mesh"):
             files.enter_context(swollen(a.state / name, 10 * LARGEST_FILE))
         files.enter_context(swollen(a.folder / "events.jsonl", 10 * LARGEST_FILE))
         start_capped(a)

@@ -1,17 +1,27 @@
 #include "router/drains.h"
 
+#include <fmt/format.h>
+
 namespace tallymesh {
 namespace {
 
 const std::string kDrainsKey = std::string(verdict::Ledger::kAsideKeys) + "drains";
+const std::string kOwnerKey = std::string(verdict::Ledger::kAsideKeys) + "owner-of-drains";
 
 }  // namespace
 
+std::string Drains::own_name() const {
+  return fmt::format("{} {:02x}", number(self_.id()), fmt::join(self_.operator_key.first(), ""));
+}
+
+// Earlier releases named no owner. Their entry is taken for this router's.
 void Drains::load(const std::map<std::string, std::string>& stored) {
+  if (const auto owner = stored.find(kOwnerKey); owner != stored.end()) owner_ = owner->second;
   const auto entry = stored.find(kDrainsKey);
   pb::KeptDrains kept;
   if (entry == stored.end() || !wire::parse(kept, as_bytes(entry->second))) return;
-  take(kept);
+  if (owner_.empty()) ledger_.store_aside(kOwnerKey, owner_ = own_name());
+  if (owner_ == own_name()) take(kept);
 }
 
 void Drains::recall(const pb::Signed& advertisement) {
@@ -72,6 +82,10 @@ void Drains::save_change() {
 }
 
 void Drains::save() {
+  if (owner_ != own_name()) {
+    if (!owner_.empty()) ledger_.store_aside(kDrainsKey, "");  // first, or a crash would make it ours
+    ledger_.store_aside(kOwnerKey, owner_ = own_name());
+  }
   pb::KeptDrains kept;
   kept.set_version(version_);
   kept.set_router(does_router_last_);

@@ -1,5 +1,6 @@
 // What the operator has drained at this router: itself, or some of its links. A drain that is to last is kept on disk.
 // It is also advertised, and neighbours hand that back, so it outlasts a disk that is lost or put back.
+// It belongs to one router of one mesh, and not to whoever is installed on that disk next.
 #pragma once
 
 #include "routing/flooding.h"
@@ -29,12 +30,14 @@ class Drains {
   void take(const pb::KeptDrains& kept);
   void save_change();
   void save();
+  std::string own_name() const;
 
   const wire::Self& self_;
   const Clock& clock_;
   const link::Links& links_;
   routing::Flooding& flooding_;
   verdict::Ledger& ledger_;
+  std::string owner_;  // of the entry on the disk
   bool does_router_last_ = false;
   std::set<RouterId> neighbors_;
   uint64_t version_ = 0;        // 0 if nothing was ever kept

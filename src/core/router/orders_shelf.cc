@@ -35,8 +35,13 @@ bool Orders::could_matter(const Order& order) const {
          (shelf_.contains(order.subject) && std::ranges::any_of(shelf_.at(order.subject), is_ended_by_it));
 }
 
+// Not one of another mesh, which the store may have seen.
 bool Orders::is_undecided(const Order& order) const {
-  return !self_.operator_key.disowned().contains(wire::signature_id(order.envelope)) && !is_signed(order);
+  const auto is_signer = [&](const crypto::PublicKey& key) {
+    return wire::is_signed_by(order.envelope, *pb::Order::descriptor(), key);
+  };
+  return !self_.operator_key.disowned().contains(wire::signature_id(order.envelope)) && !is_signed(order) &&
+         std::ranges::any_of(self_.operator_key.retired(), is_signer);
 }
 
 void Orders::shelve(const Order& order) {
