@@ -137,6 +137,7 @@ written, so they name mechanisms and files that are gone.
 | [noc.md](noc.md) | Asking routers over TLS, and asking 3,200 of them | Stands |
 | [operator-keys.md](operator-keys.md) | Keys made on routers, replacing the operator's key, and a faster `keygen` | Stands, but for where the list comes from |
 | [operators-folder.md](operators-folder.md) | One lock and one commit for the operator's folder, and a rotation that asks the routers | Stands |
+| [dead-certificates.md](dead-certificates.md) | One answer to whether a certificate's word still counts | Stands |
 | [signed-answers.md](signed-answers.md) | An answer says who holds it and as of when, for 2f + 1 signatures | Stands |
 | [who-was-hurt.md](who-was-hurt.md) | Which customers an incident is said to have hurt | Stands |
 | [planned-work.md](planned-work.md) | When a drained failure is free, and signed orders outside the ledger | Stands |

@@ -1,17 +1,38 @@
 #include "daemon/learned_routes.h"
 
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+#include <fmt/core.h>
+
 #include <asio/post.hpp>
 #include <iterator>
 #include <sstream>
 
+#include "base/codec.h"
 #include "daemon/log.h"
+#include "daemon/mesh_folder.h"
 #include "daemon/turns.h"
 #include "operator/files.h"
+#include "operator/key_files.h"
 
 namespace tallymesh {
 namespace {
 
 constexpr auto kTimeToFetchCertificates = 30s;  // until then the roster's may be older than what was learned
+
+std::string word_for(const wire::Credential& credential) {
+  return fmt::format("{},{},{}", credential.generation, to_hex(credential.signature), to_hex(credential.checked_under));
+}
+
+std::optional<wire::Credential> credential_in(const std::string& word, RouterId router) {
+  const std::vector<std::string> parts = absl::StrSplit(word, ',');
+  uint32_t generation = 0;
+  if (parts.size() != 3 || !absl::SimpleAtoi(parts[0], &generation)) return std::nullopt;
+  const std::string signature = from_hex(parts[1]).value_or("");
+  const auto key = wire::public_key(from_hex(parts[2]).value_or(""));
+  if (signature.size() != sizeof(crypto::Digest) || !key) return std::nullopt;
+  return wire::Credential{router, generation, load<crypto::Digest>(as_bytes(signature).data()), *key};
+}
 
 }  // namespace
 
@@ -22,7 +43,7 @@ std::vector<wire::Prefix> LearnedRoutes::Egress::prefixes() const {
 LearnedRoutes::LearnedRoutes(OwnRoutes& routes, const DaemonConfig& config)
     : routes_(routes),
       self_(wire::Certificate::read(config.router.certificate).value().id),
-      file_(config.state_dir / "learned_routes"),
+      file_(mesh_folder(config) / "learned_routes"),
       first_review_(Instant::max()) {
   if (config.learn_routes) read_saved();
   if (egresses_.empty()) return;
@@ -67,11 +88,29 @@ void LearnedRoutes::learn(Router& router) {
            (certificate.serial == known->second.serial && !known->second.certificate);
   };
   for (const auto& certificate : router.certificates_in_reach(is_news)) {
-    egresses_[certificate->id] = {certificate->serial, certificate};
-    is_stale_ = true;
+    take(router, certificate);
+    egresses_[certificate->id].is_in_question = false;
   }
-  const auto is_gone = [&](const auto& one) { return one.second.is_in_question && router.has_left(one.first); };
-  is_stale_ |= std::erase_if(egresses_, is_gone) > 0;
+  for (auto at = egresses_.begin(); at != egresses_.end();) {
+    const bool goes = at->second.is_in_question && is_gone(router, at->first, at->second);
+    at = goes ? egresses_.erase(at) : std::next(at);
+    is_stale_ |= goes;
+  }
+}
+
+void LearnedRoutes::take(const Router& router, const std::shared_ptr<const wire::Certificate>& certificate) {
+  Egress& egress = egresses_[certificate->id];
+  if (egress.certificate != certificate)
+    egress = {certificate->serial, certificate, router.credential_of(*certificate), nullptr, egress.is_in_question};
+  is_stale_ = true;
+}
+
+// The map may have a better certificate, though its router is out of reach. That then takes the entry's place.
+bool LearnedRoutes::is_gone(Router& router, RouterId id, const Egress& egress) {
+  const auto is_dead = [&] { return egress.credential && router.is_dead(*egress.credential); };
+  const auto mapped = router.certificate_of(id);
+  if (mapped && (egress.credential ? is_dead() : mapped->serial >= egress.serial)) take(router, mapped);
+  return is_dead() || router.has_left(id);
 }
 
 void LearnedRoutes::route(const Egresses& egresses) {
@@ -82,7 +121,7 @@ void LearnedRoutes::route(const Egresses& egresses) {
   routes_.set_certified_to_others(std::move(certified));
 }
 
-// A line for each router: its id, its certificate's serial, and its prefixes.
+// A line for each router: its id, its certificate's serial and credential, and its prefixes.
 void LearnedRoutes::read_saved() {
   using Word = std::istream_iterator<std::string>;
   std::istringstream lines(read_file_or_nothing(file_));
@@ -91,8 +130,10 @@ void LearnedRoutes::read_saved() {
     uint32_t id = 0;
     uint64_t serial = 0;
     if (!(words >> id >> serial) || !wire::is_router_id(id)) continue;
-    egresses_[wire::router_id(id)] = {.serial = serial,
-                                      .saved = std::make_shared<std::vector<std::string>>(Word(words), Word())};
+    const auto rest = std::make_shared<std::vector<std::string>>(Word(words), Word());
+    const auto credential = rest->empty() ? std::nullopt : credential_in(rest->front(), wire::router_id(id));
+    if (credential) rest->erase(rest->begin());
+    egresses_[wire::router_id(id)] = {.serial = serial, .credential = credential, .saved = rest};
   }
 }
 
@@ -100,6 +141,7 @@ void LearnedRoutes::save(const Egresses& egresses) try {
   std::string text;
   for (const auto& [id, egress] : egresses) {
     text += std::to_string(number(id)) + " " + std::to_string(egress.serial);
+    if (egress.credential) text += " " + word_for(*egress.credential);
     for (const wire::Prefix& prefix : egress.prefixes()) text += " " + to_text(prefix);
     text += "\n";
   }

@@ -1,6 +1,7 @@
 // With `learn_routes`, the prefixes of each router that comes into reach are routed into the mesh, so that a new edge
 // needs no change on the other hosts. They stay while it is out of reach, through reloads and restarts too, or its
-// customers' packets would take the host's default route. A reload or a start forgets a router that has left the mesh.
+// customers' packets would take the host's default route. A reload or a start forgets a router that has left the mesh,
+// or whose certificate is dead.
 //
 // Without that setting they are followed too, but not saved: they tell which of the host's addresses another router
 // has.
@@ -11,6 +12,7 @@
 #include "daemon/own_routes.h"
 #include "operator/daemon_config.h"
 #include "router/router.h"
+#include "wire/credential.h"
 
 namespace tallymesh {
 
@@ -26,6 +28,7 @@ class LearnedRoutes {
   struct Egress {
     uint64_t serial = 0;  // of its certificate
     std::shared_ptr<const wire::Certificate> certificate;
+    std::optional<wire::Credential> credential;             // the first files lacked it
     std::shared_ptr<const std::vector<std::string>> saved;  // its prefixes, if an earlier run learned them
     bool is_in_question = false;                            // until it is next in reach
 
@@ -37,6 +40,8 @@ class LearnedRoutes {
   void save(const Egresses& egresses);
   void route(const Egresses& egresses);
   void learn(Router& router);
+  void take(const Router& router, const std::shared_ptr<const wire::Certificate>& certificate);
+  bool is_gone(Router& router, RouterId id, const Egress& egress);
 
   OwnRoutes& routes_;
   RouterId self_;

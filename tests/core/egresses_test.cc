@@ -37,9 +37,11 @@ class EgressesTest : public testing::Test {
   routing::Topology topology;
   std::map<int, routing::Penalty> distances;
   wire::NextHops next_hops;
+  std::set<int> dead;
   Egresses egresses{topology, [this](RouterId router) { return distances.at(number(router)); },
                     [this](const wire::IpHeader&) { return next_hops; },
-                    [](const wire::Address& one) { return one == address("10.0.0.1"); }};
+                    [](const wire::Address& one) { return one == address("10.0.0.1"); },
+                    [this](const wire::Certificate& one) { return dead.contains(number(one.id)); }};
 };
 
 TEST_F(EgressesTest, APrefixOnTwoRoutersGoesToTheNearerAndFailsOver) {
@@ -84,6 +86,19 @@ TEST_F(EgressesTest, RoutersThatAreDownKeepTheirAddressesAndRemovedOnesDoNot) {
   EXPECT_TRUE(is_spoofed(1, "10.2.0.1")) << "it has lost only one of its links";
   certify(1, 10, {});
   EXPECT_FALSE(is_spoofed(1, "10.2.0.1") || is_spoofed(1, "10.3.0.1"));
+}
+
+TEST_F(EgressesTest, ADeadCertificateKeepsNoAddressOnceItsRouterIsOutOfReach) {
+  certify(1, 10, {}, {2, 3});
+  certify(2, routing::kBarred, {"10.2.0.0/16"}, {1, 4});
+  certify(3, 10, {"10.3.0.0/16"}, {1});
+  certify(4, routing::kBarred, {"10.4.0.0/16"}, {2});
+  EXPECT_TRUE(is_spoofed(1, "10.2.0.1"));
+  dead = {2, 3};
+  egresses.on_keys_changed();
+  EXPECT_FALSE(is_spoofed(1, "10.2.0.1"));
+  EXPECT_TRUE(is_spoofed(1, "10.3.0.1"));
+  EXPECT_TRUE(is_spoofed(1, "10.4.0.1")) << "it is only cut off";
 }
 
 TEST_F(EgressesTest, ANewCertificateTakesAwayOnlyItsOwnRoutersPrefixes) {

@@ -22,7 +22,8 @@ void open_as_roster(Bytes input) {
   static const crypto::SecretKey key(crypto::Secret{});
   pb::Roster says;
   if (!wire::parse(says, input)) return;
-  if (const auto roster = wire::Roster::open(wire::sign(says, key), key.public_key())) roster->find(fuzzing::kC, 1);
+  if (const auto roster = wire::Roster::open(wire::sign(says, key), key.public_key()))
+    roster->find(fuzzing::kC, 1, key.public_key());
 }
 
 void read_or_refuse(auto read, const fs::path& file) {

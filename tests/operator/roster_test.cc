@@ -30,9 +30,10 @@ class ARoster : public testing::Test {
     const DaemonConfig config = config_of(name);
     return read_roster(config.roster, config.router.operator_key);
   }
-  bool lists(const wire::Roster& roster, const std::string& name) const {
+  bool lists(const wire::Roster& roster, const std::string& name,
+             const std::optional<wire::OperatorKey>& key = {}) const {
     const auto own = wire::Certificate::read(config_of(name).router.certificate).value();
-    const auto listed = roster.find(own.id, own.serial);
+    const auto listed = roster.find(own.id, own.serial, key.value_or(config_of(name).router.operator_key));
     return listed && listed->envelope.SerializeAsString() == own.envelope.SerializeAsString();
   }
 
@@ -60,6 +61,22 @@ TEST_F(ARoster, OfARetiredKeyIsNoFaultAndListsNothingUnlessItIsKept) {
   const DaemonConfig config = config_of("r1");
   const wire::OperatorKey next(crypto::SecretKey({1}).public_key(), {config.router.operator_key.current()}, {});
   EXPECT_FALSE(lists(*read_roster(config.roster, next), "r1"));
+}
+
+TEST_F(ARoster, ThatIsKeptListsOnlyTheCertificatesThatAreKeptToo) {
+  make_mesh(100);
+  const DaemonConfig config = config_of("r1");
+  const auto id_of = [&](const char* name) { return wire::signature_id(config_of(name).router.certificate); };
+  pb::Signed envelope;
+  ASSERT_TRUE(envelope.ParseFromString(read_file(config.roster)));
+  const auto next = wire::OperatorKey(crypto::SecretKey({1}).public_key(), {config.router.operator_key.current()},
+                                      {wire::signature_id(envelope), id_of("r1")})
+                        .disowning({id_of("r2")});
+  for (const auto& roster : {/*at a reload*/ roster_of("r1"), /*at a start*/ read_roster(config.roster, next)}) {
+    EXPECT_TRUE(lists(*roster, "r1", next));
+    EXPECT_FALSE(lists(*roster, "r2", next));
+    EXPECT_FALSE(lists(*roster, "r3", next));
+  }
 }
 
 TEST_F(ARoster, IsRefusedIfItIsDamagedOrAnotherOperators) {

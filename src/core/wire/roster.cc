@@ -1,5 +1,7 @@
 #include "wire/roster.h"
 
+#include "wire/credential.h"
+
 namespace tallymesh::wire {
 
 pb::Signed Roster::sign(const std::vector<pb::Signed>& certificates, const crypto::SecretKey& operator_key) {
@@ -15,6 +17,7 @@ std::shared_ptr<const Roster> Roster::open(const pb::Signed& envelope, const Ope
     return is_signed_by(envelope, *pb::Roster::descriptor(), key);
   };
   if (!says) return std::ranges::any_of(operator_key.retired(), is_signer) ? roster : nullptr;
+  if (operator_key.retired().empty() || is_signer(operator_key.current())) roster->signer_ = operator_key.current();
   for (const pb::Signed& one : says->certificates()) {
     auto certificate = Certificate::read(one);
     if (!certificate) continue;
@@ -25,9 +28,12 @@ std::shared_ptr<const Roster> Roster::open(const pb::Signed& envelope, const Ope
   return roster;
 }
 
-std::shared_ptr<const Certificate> Roster::find(RouterId router, uint32_t serial) const {
+std::shared_ptr<const Certificate> Roster::find(RouterId router, uint32_t serial,
+                                                const OperatorKey& operator_key) const {
   auto listed = number(router) < by_id_.size() ? by_id_[number(router)] : nullptr;
-  return listed && listed->serial == serial ? listed : nullptr;
+  if (!listed || listed->serial != serial) return nullptr;
+  return operator_key.retired().empty() || Credential::of(*listed, signer_).is_still_signed_by(operator_key) ? listed
+                                                                                                             : nullptr;
 }
 
 }  // namespace tallymesh::wire

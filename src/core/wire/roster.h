@@ -16,10 +16,11 @@ class Roster {
   // Null unless the operator has signed it. One of a retired key that is not kept is only old, and lists nothing.
   static std::shared_ptr<const Roster> open(const pb::Signed& envelope, const OperatorKey& operator_key);
 
-  // May be null.
-  std::shared_ptr<const Certificate> find(RouterId router, uint32_t serial) const;
+  // Null unless it is listed, and would pass a check of its own: a thief's may have been copied into the folder.
+  std::shared_ptr<const Certificate> find(RouterId router, uint32_t serial, const OperatorKey& operator_key) const;
 
  private:
+  crypto::PublicKey signer_{};  // zeros if that was retired already
   std::vector<std::shared_ptr<const Certificate>> by_id_;
 };
 
