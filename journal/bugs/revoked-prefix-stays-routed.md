@@ -8,6 +8,6 @@
 
 **Fix.** A reload or a start forgets the routes of a [dead certificate](../dead-certificates.md). That needs no map. So it also ends those of a router that was removed and retired, when all routers have restarted since and one of them is off, which the tester had read in the code.
 
-**Test.** `test_a_revoked_routers_routes_stay_until_a_reload` and `test_they_go_after_a_start_at_which_nobody_has_its_certificate` in [test_dead_certificates.py](../../tests/e2e/test_dead_certificates.py).
+**Test.** The first three of [test_dead_certificates.py](../../tests/e2e/test_dead_certificates.py).
 
 **Cost.** An edge that is reloaded or restarted while a pardoned router is away forgets that router's prefixes, unless its own `tallyd.yaml` names them. Until the router is back, their packets take the host's other routes.

@@ -81,6 +81,20 @@ def test_they_go_after_a_start_at_which_nobody_has_its_certificate(mesh: Mesh) -
     eventually(lambda: not is_routed(mesh), "the route to go", 90)
 
 
+def test_a_removed_and_retired_routers_go_after_a_start_though_another_is_off(mesh: Mesh) -> None:
+    start_with_the_prefix(mesh)
+    stop_c(mesh)
+    mesh.description["routers"].pop()
+    mesh.description["links"].pop()
+    mesh.keygen()
+    assert mesh["b"].ask("reload") == {}
+    revoke_c(mesh, "--retire")
+    mesh["b"].kill()
+    restart(mesh["a"])
+    eventually(lambda: not is_routed(mesh), "the route to go", 90)
+    assert is_routed(mesh, mesh["b"].prefixes[0])
+
+
 def test_a_file_without_credentials_is_read_and_gets_them_from_the_map(mesh: Mesh) -> None:
     start_with_the_prefix(mesh)
     a, file = mesh["a"], mesh["a"].state / "learned_routes"
