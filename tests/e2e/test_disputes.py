@@ -3,18 +3,18 @@ import json
 import subprocess
 from pathlib import Path
 
-from known_bug import known_bug
 from labs import ROOT
 
 MOST_NAMED = 64
 
 
-def is_disputed(folder: Path, held_by_all: int) -> bool:
-    """While c holds one accusation more, which sorts last."""
+def is_disputed(folder: Path, held_by_all: int, more_at_c: int = 1) -> bool:
+    """While c holds more accusations, which sort last."""
     series = {}
-    for name, count in {"a": held_by_all, "b": held_by_all, "c": held_by_all + 1}.items():
+    for name, count in {"a": held_by_all, "b": held_by_all, "c": held_by_all + more_at_c}.items():
         series[f'up{{job="tallymesh", instance="{name}"}}'] = 1
         series[f'tallymesh_exclusions{{verdict="accused", instance="{name}"}}'] = count
+        series[f'tallymesh_unlisted_accusations_digest{{instance="{name}"}}'] = 1001 * max(count - MOST_NAMED, 0)
         for n in range(min(count, MOST_NAMED)):
             series[f'tallymesh_excluded{{verdict="accused", link="p:q{n:02}", instance="{name}"}}'] = 1
     firing = 'count(ALERTS{alertname="TallymeshConvictionDisputed", alertstate="firing"})'
@@ -27,6 +27,6 @@ def is_disputed(folder: Path, held_by_all: int) -> bool:
 
 
 def test_an_accusation_that_one_router_holds_is_a_dispute_beside_any_number_of_others(tmp_path: Path) -> None:
-    assert is_disputed(tmp_path, MOST_NAMED - 1)
-    with known_bug("second-accusation-pages-nobody"):
-        assert is_disputed(tmp_path, MOST_NAMED)
+    for held_by_all in (MOST_NAMED - 1, MOST_NAMED, MOST_NAMED + 5):
+        assert is_disputed(tmp_path, held_by_all)
+        assert not is_disputed(tmp_path, held_by_all, more_at_c=0)
