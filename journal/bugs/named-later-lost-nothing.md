@@ -14,4 +14,4 @@
 
 **Cost.** One small file. A prefix that is split in two counts as new. Earlier releases kept no such file, so the names of the first start after an upgrade pass for old ones.
 
-A wrong clock still misdates a name: see [named-by-a-wrong-clock](named-by-a-wrong-clock.md).
+A wrong clock misdated a name, so the date has become the number of a file: see [named-by-a-wrong-clock](named-by-a-wrong-clock.md).

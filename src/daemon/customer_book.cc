@@ -54,13 +54,13 @@ struct CountsQuestion {
   double since = 0;
   double until = 0;
   double started = 0;  // this process
-  double named_from = 0;
   std::set<std::string> nested;
   pb::CustomerCounts unsaved;
 };
 
 Json answer_from(CustomerFiles& files, const CountsQuestion& question) {
-  auto [sum, kept_from, gaps] = files.read(question.customer, question.since, question.until, {question.unsaved});
+  auto [sum, kept_from, gaps, named_from] =
+      files.read(question.customer, question.since, question.until, {question.unsaved});
   if (question.started + limits::kDelta < kept_from && question.since < kept_from && question.started < question.until)
     gaps.emplace(gaps.begin(), std::max(question.started, question.since), std::min(kept_from, question.until));
   if (gaps.size() > kMostGapsTold) {
@@ -73,8 +73,8 @@ Json answer_from(CustomerFiles& files, const CountsQuestion& question) {
   Json json = to_json(sum);
   json["has_customer"] = is_ours;
   json["nested"] = question.nested;
-  json["kept_from"] = std::max(kept_from, question.named_from);
-  json["is_named_later"] = question.named_from > kept_from;
+  json["kept_from"] = std::max(kept_from, named_from);
+  json["is_named_later"] = named_from > kept_from;
   json["has_gaps"] = !gaps.empty() || will_be_lost;
   json["gaps"] = gaps;
   return json;
@@ -86,8 +86,8 @@ CustomerBook::CustomerBook(asio::io_context& io, const std::filesystem::path& st
                            const std::vector<Customer>& customers, Source source)
     : io_(io),
       source_(std::move(source)),
-      files_(state_dir),
-      names_(files_.names_file(), customers),
+      files_(state_dir, CustomerFiles::kMostBytes, customers),
+      customers_(customers),
       nested_(nested_among(customers)) {
   totals_.expect(kOtherCustomer);
   for (const Customer& customer : customers) totals_.expect(customer.name);
@@ -97,10 +97,10 @@ CustomerBook::CustomerBook(asio::io_context& io, const std::filesystem::path& st
 // No record has counts from both sides of the change.
 void CustomerBook::configure(const std::vector<Customer>& customers) {
   for (const Customer& customer : customers) totals_.expect(customer.name);
-  if (!names_.differs_from(customers)) return;
+  if (std::exchange(customers_, customers) == customers) return;
   nested_ = nested_among(customers);
   save(/*even_if_idle=*/true);
-  names_.configure(customers);
+  asio::post(disk(), [this, customers] { files_.configure(customers); });
 }
 
 void CustomerBook::collect() {
@@ -142,8 +142,6 @@ Duration CustomerBook::save(bool even_if_idle) {
   saved_at_ = idle_until_ = Steady::now();
   const Duration next =
       std::clamp((counts.sent_size() + counts.losses_size()) * kSpanPerRow, kShortestSpan, kLongestSpan);
-  if (auto names = names_.date(time_of(counts).from))
-    asio::post(disk(), [this, text = std::move(*names)] { files_.set_names(text); });
   if (writes_ >= kMostWritesWaiting) return next;
   ++writes_;
   if (!syncer_) syncer_.emplace(1);
@@ -190,7 +188,6 @@ void CustomerBook::read(const Json& request, std::function<void(Json)> on_read) 
   date(open);
   const double now = open.until();
   question.started = now - seconds_between(started_, Steady::now());
-  question.named_from = names_.since(question.customer, time_of(open).from);
   question.unsaved = std::move(open);
 
   // The asker means so long ago, whichever of the two clocks is wrong.

@@ -8,7 +8,6 @@
 #include "base/types.h"
 #include "daemon/control_server.h"
 #include "daemon/customer_files.h"
-#include "daemon/customer_names.h"
 #include "daemon/customer_sums.h"
 #include "daemon/nested_customers.h"
 
@@ -58,7 +57,7 @@ class CustomerBook {
   CustomerTotals totals_;
   std::vector<pb::CustomerCounts> unsaved_;
   CustomerFiles files_;
-  CustomerNames names_;
+  std::vector<Customer> customers_;
   NestedCustomers nested_;
   std::atomic<size_t> writes_ = 0;  // that wait for the disk
   std::atomic<size_t> questions_ = 0;

@@ -51,6 +51,18 @@ std::vector<CustomerFiles::Gap> gaps_in(const std::vector<CountedTime>& times, d
   return gaps;
 }
 
+// `times` are in the order of writing, and end with the present. What was written before cannot have ended after that,
+// so it was dated by a clock that was ahead. The first later counts that were not then stand in for it.
+double end_of_first(size_t count, const std::vector<CountedTime>& times) {
+  const auto is_past = [&](const CountedTime& time) { return time.until <= times.back().until; };
+  double end = 0;
+  for (auto time = times.begin(); time != times.begin() + static_cast<ptrdiff_t>(count); ++time) {
+    const auto past = std::find_if(time, times.end(), is_past);
+    end = std::max(end, past == time ? time->until : past->from);
+  }
+  return end;
+}
+
 }  // namespace
 
 std::vector<fs::path> CustomerFiles::oldest_first() const {
@@ -74,13 +86,15 @@ void CustomerFiles::begin_file() {
     if (bytes > most_bytes_ && fs::remove(*file, error)) times_.erase(*file);
   }
   const uint64_t last = files.empty() ? 0 : number_of_counts(files.back());
-  file_ = folder_ / fmt::format("{}{:013}.counts", kCountsPrefix, last + 1);
+  const uint64_t number = std::max(last + 1, names_.latest_file());
+  file_ = folder_ / fmt::format("{}{:013}.counts", kCountsPrefix, number);
+  if (names_.has_changed()) unwritten_names_ = names_.begin(number);
   file_bytes_ = 0;
 }
 
 void CustomerFiles::write_names() {
-  write_file(names_file(), names_.value_or(""));
-  names_.reset();
+  write_file(names_file(), unwritten_names_.value_or(""));
+  unwritten_names_.reset();
   const std::scoped_lock lock(mutex_);
   unsynced_.insert({names_file(), folder_});
 }
@@ -93,8 +107,8 @@ bool CustomerFiles::has_room() const {
 bool CustomerFiles::append(const pb::CustomerCounts& counts) try {
   fs::create_directories(folder_);
   if (!has_room()) return false;
-  if (names_) write_names();
-  if (file_.empty() || file_bytes_ >= most_bytes_ / kLeastFiles) begin_file();
+  if (file_.empty() || file_bytes_ >= most_bytes_ / kLeastFiles || names_.has_changed()) begin_file();
+  if (unwritten_names_) write_names();
   const std::string record = record_of(counts);
   std::ofstream out(file_, std::ios::binary | std::ios::app);
   if (!(out << record << std::flush)) return false;
@@ -122,6 +136,8 @@ CustomerFiles::Answer CustomerFiles::read(std::string_view customer, double sinc
     if (is_asked_for({counts.from(), counts.until()})) sums.add(counts, customer);
   };
   std::vector<CountedTime> all;
+  const CustomerNames::Since named = names_.since(std::string(customer));
+  size_t before_its_name = 0;
   for (const fs::path& file : oldest_first()) {
     std::error_code error;
     const uintmax_t size = fs::file_size(file, error);
@@ -130,12 +146,14 @@ CustomerFiles::Answer CustomerFiles::read(std::string_view customer, double sinc
       times = read_records(counts_in(file), add);
     if (!all.empty() && (times.empty() || !times.back().is_open_ended)) all.back().is_open_ended = false;
     all.insert(all.end(), times.begin(), times.end());
+    if (number_of_counts(file) < named.file) before_its_name = all.size();
   }
   if (!all.empty() && !unsaved.empty()) all.back().is_open_ended = false;
   for (const pb::CustomerCounts& counts : unsaved) add(counts), all.push_back(time_of(counts));
   if (all.empty()) return {};
+  const double named_from = std::max(named.date, end_of_first(before_its_name, all));
   std::ranges::sort(all, {}, [](const CountedTime& time) { return std::pair(time.from, time.until); });
-  return {sums.result(), all.front().from, gaps_in(all, since, until)};
+  return {sums.result(), all.front().from, gaps_in(all, since, until), named_from};
 }
 
 }  // namespace tallymesh

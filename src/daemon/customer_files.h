@@ -11,6 +11,7 @@
 #include <optional>
 #include <set>
 
+#include "daemon/customer_names.h"
 #include "daemon/customer_records.h"
 
 namespace tallymesh {
@@ -19,16 +20,16 @@ class CustomerFiles {
  public:
   static constexpr uintmax_t kMostBytes = 64 << 20;
 
-  explicit CustomerFiles(std::filesystem::path folder, uintmax_t most_bytes = kMostBytes)
-      : folder_(std::move(folder)), most_bytes_(most_bytes) {}
+  explicit CustomerFiles(std::filesystem::path folder, uintmax_t most_bytes = kMostBytes,
+                         const std::vector<Customer>& customers = {})
+      : folder_(std::move(folder)), most_bytes_(most_bytes), names_(names_file(), customers) {}
 
   // False if the disk has little room left for the ledger.
   bool has_room() const;
   // True once they are written.
   bool append(const pb::CustomerCounts& counts);
-  // The file of customer_names.h. It is written with the next counts, and none are until it has been.
-  std::filesystem::path names_file() const { return folder_ / "customers.names"; }
-  void set_names(std::string text) { names_ = std::move(text); }
+  // The next counts go by these names. They begin a new file, and wait until the names have been written.
+  void configure(const std::vector<Customer>& customers) { names_.configure(customers); }
   // Of all that has been appended. Only this may run beside another call.
   void sync();
 
@@ -37,6 +38,7 @@ class CustomerFiles {
     pb::CustomerCounts sum;  // of the spans that overlap the time asked for
     double kept_from = 0;    // 0 if nothing is kept
     std::vector<Gap> gaps;   // after that, and in order. Also what is covered twice, as one of two clocks was wrong
+    double named_from = 0;   // the end of the counts from before it was given its latest prefix
   };
   // Times are in Unix seconds. `unsaved` counts as if it had been appended.
   Answer read(std::string_view customer, double since, double until,
@@ -44,6 +46,7 @@ class CustomerFiles {
 
  private:
   std::vector<std::filesystem::path> oldest_first() const;
+  std::filesystem::path names_file() const { return folder_ / "customers.names"; }
   void begin_file();
   void write_names();
 
@@ -51,7 +54,8 @@ class CustomerFiles {
   uintmax_t most_bytes_;
   std::filesystem::path file_;  // empty if the next counts begin a new one
   uintmax_t file_bytes_ = 0;
-  std::optional<std::string> names_;  // yet to be written
+  CustomerNames names_;
+  std::optional<std::string> unwritten_names_;
   std::mutex mutex_;
   std::set<std::filesystem::path, std::greater<>> unsynced_;  // under the mutex. The files come before their folder
   // Of the files that have been read, with their sizes then. It spares a question those that it does not touch.

@@ -8,11 +8,11 @@
 namespace tallymesh {
 namespace {
 
-using StoredDates = std::map<std::string, std::map<std::string, double>>;
+using StoredNames = std::map<std::string, std::map<std::string, Json>>;
 
 // If it is damaged, every prefix is new.
-StoredDates dates_in(const std::filesystem::path& file) try {
-  return Json::parse(read_file(file)).get<StoredDates>();
+StoredNames names_in(const std::filesystem::path& file) try {
+  return Json::parse(read_file(file)).get<StoredNames>();
 } catch (const std::exception&) {
   return {};
 }
@@ -22,50 +22,62 @@ StoredDates dates_in(const std::filesystem::path& file) try {
 CustomerNames::CustomerNames(const std::filesystem::path& file, const std::vector<Customer>& customers) {
   std::error_code error;
   if (!std::filesystem::exists(file, error) && !error) {
-    dates_ = dates_for(customers, 0);
+    names_ = names_for(customers, {});
     has_changed_ = true;
     return;
   }
-  for (const auto& [name, prefixes] : dates_in(file)) dates_[name].insert(prefixes.begin(), prefixes.end());
+  for (const auto& [name, prefixes] : names_in(file)) {
+    for (const auto& [prefix, since] : prefixes) {
+      if (since.is_number_unsigned()) names_[name][prefix].file = since;
+      if (since.is_number_float()) names_[name][prefix].date = since;
+    }
+  }
   configure(customers);
 }
 
-CustomerNames::Dates CustomerNames::dates_for(const std::vector<Customer>& customers,
-                                              std::optional<double> if_new) const {
-  Dates next;
+CustomerNames::Names CustomerNames::names_for(const std::vector<Customer>& customers, Since if_new) const {
+  Names next;
   for (const Customer& customer : customers) {
-    const auto known = dates_.find(customer.name);
+    const auto known = names_.find(customer.name);
     for (const wire::Prefix& prefix : customer.prefixes) {
       const std::string key = fmt::format("{:02x}/{}", fmt::join(prefix.address, ""), prefix.length);
-      next[customer.name][key] = known != dates_.end() && known->second.contains(key) ? known->second.at(key) : if_new;
+      next[customer.name][key] = known != names_.end() && known->second.contains(key) ? known->second.at(key) : if_new;
     }
   }
   return next;
 }
 
-bool CustomerNames::differs_from(const std::vector<Customer>& customers) const {
-  return dates_for(customers) != dates_;
-}
-
 void CustomerNames::configure(const std::vector<Customer>& customers) {
-  Dates next = dates_for(customers);
-  has_changed_ |= next != dates_;
-  dates_ = std::move(next);
+  Names next = names_for(customers, {.file = kNextFile});
+  has_changed_ |= next != names_;
+  names_ = std::move(next);
 }
 
-std::optional<std::string> CustomerNames::date(double from) {
-  if (!std::exchange(has_changed_, false)) return std::nullopt;
-  StoredDates stored;
-  for (auto& [name, prefixes] : dates_) {
-    for (auto& [prefix, since] : prefixes) stored[name][prefix] = since.emplace(since.value_or(from));
+std::string CustomerNames::begin(uint64_t file) {
+  has_changed_ = false;
+  StoredNames stored;
+  for (auto& [name, prefixes] : names_) {
+    for (auto& [prefix, since] : prefixes) {
+      since.file = std::min(since.file, file);
+      stored[name][prefix] = since.date > 0 ? Json(since.date) : Json(since.file);
+    }
   }
   return Json(stored).dump();
 }
 
-double CustomerNames::since(const std::string& customer, double undated) const {
-  double latest = 0;
-  if (const auto known = dates_.find(customer); known != dates_.end()) {
-    for (const auto& [prefix, since] : known->second) latest = std::max(latest, since.value_or(undated));
+CustomerNames::Since CustomerNames::since(const std::string& customer) const {
+  Since latest;
+  if (const auto known = names_.find(customer); known != names_.end()) {
+    for (const auto& [prefix, since] : known->second)
+      latest = {std::max(latest.file, since.file), std::max(latest.date, since.date)};
+  }
+  return latest;
+}
+
+uint64_t CustomerNames::latest_file() const {
+  uint64_t latest = 0;
+  for (const auto& [name, prefixes] : names_) {
+    for (const auto& [prefix, since] : prefixes) latest = std::max(latest, since.file == kNextFile ? 0 : since.file);
   }
   return latest;
 }

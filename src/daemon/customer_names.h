@@ -1,5 +1,6 @@
 // Since when each customer has had its prefixes at this router. What they sent before is counted under another name, so
-// the router has all of a customer's counts only from then on.
+// the router has all of a customer's counts only from then on. That is a place in the order of the files of counts, and
+// no time of day, as the clock may be wrong when a name is given.
 #pragma once
 
 #include <filesystem>
@@ -12,23 +13,32 @@ namespace tallymesh {
 
 class CustomerNames {
  public:
+  struct Since {
+    uint64_t file = 0;  // the number of the first that counts under the name
+    double date = 0;    // in place of that, from a build that stored Unix seconds
+    bool operator==(const Since&) const = default;
+  };
+  static constexpr uint64_t kNextFile = UINT64_MAX;
+
   // With no file, nothing has been counted, or only by a release that kept none: `customers` then pass for old ones.
   CustomerNames(const std::filesystem::path& file, const std::vector<Customer>& customers);
 
-  bool differs_from(const std::vector<Customer>& customers) const;
-  // What is new has no date until the next call of date().
+  // What is new counts from kNextFile, until the next call of begin().
   void configure(const std::vector<Customer>& customers);
-  // `from` is the beginning of the counts that are being saved. Returns the file's text, if that has changed.
-  std::optional<std::string> date(double from);
-  // Of its latest prefix, in Unix seconds, or `undated`. 0 if it is no customer here.
-  double since(const std::string& customer, double undated) const;
+  bool has_changed() const { return has_changed_; }
+  // Returns the text to store.
+  std::string begin(uint64_t file);
+  // Of its latest prefix. Zeros if it is no customer here.
+  Since since(const std::string& customer) const;
+  // No later file may have a lower number, even if all have been deleted.
+  uint64_t latest_file() const;
 
  private:
-  using Dates = std::map<std::string, std::map<std::string, std::optional<double>>>;  // by customer and prefix
+  using Names = std::map<std::string, std::map<std::string, Since>>;  // by customer and prefix
 
-  Dates dates_for(const std::vector<Customer>& customers, std::optional<double> if_new = std::nullopt) const;
+  Names names_for(const std::vector<Customer>& customers, Since if_new) const;
 
-  Dates dates_;
+  Names names_;
   bool has_changed_ = false;
 };
 

@@ -66,6 +66,44 @@ TEST(CustomerFiles, LoseOneRecordToAnyFlippedBitAndNameItsTime) {
   }
 }
 
+std::vector<Customer> only(const std::string& name) { return {{name, {*wire::Prefix::parse("10.1.7.0/24")}}}; }
+
+TEST(CustomerFiles, DateANameByTheEndOfTheCountsBeforeItWhateverTheClockSaidThen) {
+  const auto named_from = [](double before, double when_named) {
+    const TempFolder folder;
+    CustomerFiles files(folder / "customers");
+    files.append(counts_from(before, "other"));
+    files.configure(only("acme"));
+    files.append(counts_from(when_named));
+    return CustomerFiles(folder / "customers", CustomerFiles::kMostBytes, only("acme"))
+        .read("acme", 0, 9999, {counts_from(5100)})
+        .named_from;
+  };
+  for (const double when_named : {5010, 1000, 9000}) EXPECT_EQ(named_from(5000, when_named), 5010);
+  EXPECT_EQ(named_from(9000, 5010), 5010);
+}
+
+TEST(CustomerFiles, HaveAllOfANamesCountsThatCameAfterTheOthersWereDeleted) {
+  const TempFolder folder;
+  CustomerFiles before(folder / "customers");
+  before.append(counts_from(1000, "other"));
+  before.configure(only("acme"));
+  before.append(counts_from(1010));
+  for (const char* name : {"customers-0000000000001.counts", "customers-0000000000002.counts"})
+    ASSERT_TRUE(std::filesystem::remove(folder / "customers" / name));
+  CustomerFiles after(folder / "customers", CustomerFiles::kMostBytes, only("acme"));
+  after.append(counts_from(2000));
+  EXPECT_EQ(after.read("acme", 0, 9999).named_from, 0);
+}
+
+TEST(CustomerFiles, KeepTheDateOfANameThatWasStoredAsATimeOfDay) {
+  const TempFolder folder;
+  write_file(folder / "customers.names", R"({"acme": {"00000000000000000000ffff0a010700/120": 1005.0}})");
+  CustomerFiles files(folder / "", CustomerFiles::kMostBytes, only("acme"));
+  files.append(counts_from(1000));
+  EXPECT_EQ(files.read("acme", 0, 9999).named_from, 1005);
+}
+
 TEST(CustomerFiles, SeeNoGapInIdleTime) {
   const TempFolder folder;
   CustomerFiles files(folder / "customers");

@@ -7,7 +7,6 @@ import subprocess
 import time
 
 import pytest
-from known_bug import known_bug
 from namespaces import eventually, needs_root, needs_strace
 from plain_mesh import BIN, ROOT, Mesh, Router
 from test_complaint import explain, figures, metrics, send_as_acme
@@ -214,7 +213,8 @@ def test_a_customer_has_counts_only_from_when_its_prefixes_were_named(
     assert a.ask("customer", name="old")["kept_from"] < sent_by
 
 
-def test_so_it_is_if_they_were_named_while_the_clock_was_behind(pair: Mesh) -> None:
+@pytest.mark.parametrize("error_s", [-86400, 86400])
+def test_so_it_is_if_they_were_named_while_the_clock_was_wrong(pair: Mesh, error_s: int) -> None:
     a, z = pair
     pair.entry("a")["settings"] = {"customers": {}}
     pair.start()
@@ -224,11 +224,10 @@ def test_so_it_is_if_they_were_named_while_the_clock_was_behind(pair: Mesh) -> N
     stop(z)
     pair.entry("a")["settings"] = {"customers": ACME}
     pair.keygen()
-    for ahead_s in (-86400, 0):
+    for ahead_s in (error_s, 0):
         stop(a)
         a.machine.set_clock(ahead_s, synchronised=ahead_s == 0)
         a.machine.reboot()
         a.start()
     kept_from = a.ask("customer", name="acme")["kept_from"]
-    with known_bug("named-by-a-wrong-clock"):
-        assert kept_from > began
+    assert began < kept_from < time.time()

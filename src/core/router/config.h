@@ -20,6 +20,7 @@ class Roster;
 struct Customer {
   std::string name;
   std::vector<wire::Prefix> prefixes;
+  bool operator==(const Customer&) const = default;
 };
 
 struct RouterConfig {
