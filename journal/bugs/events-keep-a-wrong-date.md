@@ -1,12 +1,20 @@
 # events-keep-a-wrong-date: `explain` says that a verdict ended before it began
 
-**State:** not reached.
-**Known issue:** Events keep the dates that their host's clock gave them. After that clock has been set, `tally explain` can put a verdict's end before its beginning, or its harm.
+**State:** partly fixed; the rest is impossible.
+**Known issue:** If the mesh's time is set back while a router is down, the dates that it has stored stay as they were. If that goes for most of the routers asked, `tally explain` can put a verdict's end before its beginning.
 
 **How it showed.** A tester put the time server back by an hour, and cleared a verdict: "unstable from 19:48:07 until 18:48:49".
 
 **Cause.** `tallyd` dates each event by the host's clock, and nothing corrects that. Harm is dated by mesh time.
 
-**Fix.** None yet. The events in memory and in the file of verdicts would have to move with the host's clock, and `tally watch` tells new events from old by their dates.
+**Fix.** What a router tells the tools is dated by mesh time, and moves with each step of that, in memory and in `verdict_events`, as harm does. The events of earlier starts move only with a step that would put this start before them: any other may just mend the clock of the boot.
+The reply to `events` gives the sum of the steps, so an open page reads the events anew. The log and `events.jsonl` keep the host's time.
 
-**Test.** `test_a_verdict_ends_after_it_began_though_the_clocks_have_gone_back` in `test_event_log_open_bugs.py` is expected to fail.
+To date the end by the clock of the beginning was weighed. No date would change, but both would be wrong, and the harm would move away from them.
+
+**Cost.** Two readings of the clock for each event, and one write of the file for each step. A verdict's date changes when the mesh's time does.
+
+**Why the rest stays.** No clock runs across a reboot. A router that finds an event of 19:48 at 18:48 has the same inputs whether its last clock was ahead or this one is behind, and whether it was down for a second or a week.
+To move the event by a guess would spoil right dates for good, as after a boot in the year 2000.
+
+**Test.** `test_a_verdicts_dates_move_with_the_mesh_also_under_an_open_page` in `test_host_clocks.py`, and `TheEventsOfVerdicts.*`, of which `StayInOrderIfTheClockGoesBackBetweenTwoStarts` is expected to fail. The tester's case is `test_a_verdict_ends_after_it_began_though_the_clocks_have_gone_back`, and now holds.

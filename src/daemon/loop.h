@@ -76,6 +76,7 @@ class Daemon::Loop final : private Host {
   void relay_when_late();
   void report_sealed();
   void flush();
+  void date_events();
   void save_new_evidence();
   void save_pardons();
   std::optional<Destination> destination_of(RouterId neighbor, wire::Lane lane) const;

@@ -36,6 +36,7 @@ void Daemon::Loop::reply_with_map(const Json& request, const ControlServer::Repl
 }
 
 CommandTarget Daemon::Loop::command_target() {
+  date_events();
   return {*router_, *events_, [this] { return process(); }};
 }
 

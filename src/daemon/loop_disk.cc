@@ -29,7 +29,13 @@ void Daemon::Loop::reply_when_stored(const ControlServer::Reply& reply) {
   stored_ticket_ == last_ticket_ ? reply(Json::object()) : void(awaiting_disk_.emplace_back(last_ticket_, reply));
 }
 
+void Daemon::Loop::date_events() {
+  const Instant now = read_clock();
+  if (router_) events_->follow(router_->mesh_time(now), now);
+}
+
 void Daemon::Loop::log(const pb::Event& event) {
+  date_events();
   config_.batch > 0us ? events_->gather(event) : events_->record(event);
   if (guard_ && event.event() == "link_up") guard_->on_link_up(event.routers(1));
   wrapper_.on_event(event);

@@ -24,7 +24,8 @@ int gravity_of(const pb::Event& event) {
 VerdictEvents::VerdictEvents(std::filesystem::path file) : file_(std::move(file)) {
   for (const Json& line : json_lines_in(std::istringstream(read_file_or_nothing(file_)))) {
     pb::Event event;
-    if (line.value("t", Json()).is_number() && from_json(line, event)) keep(kept_, {event, line["t"]});
+    if (line.value("t", Json()).is_number() && from_json(line, event))
+      keep(kept_, {.event = event, .t = line["t"], .is_earlier = true});
   }
   for_file_ = kept_;
 }
@@ -54,19 +55,32 @@ void VerdictEvents::write(const pb::Event& event, double t) {
 
 void VerdictEvents::flush() { asio::post(writer_, asio::use_future).wait(); }
 
-VerdictEvents::Entries VerdictEvents::take_what_waits() {
+// Most steps only put right the clock that this start began with. The earlier events move only if they would else come
+// to lie after it.
+void VerdictEvents::on_step(double by, double started) {
+  double latest = 0;
+  for (const Entry& entry : kept_) latest = std::max(latest, entry.is_earlier ? entry.t : 0);
   const std::lock_guard lock(mutex_);
-  return std::exchange(waiting_, {});
+  steps_.own += by;
+  if (steps_.earlier || (started < latest && latest <= started - by)) steps_.earlier = steps_.earlier.value_or(0) + by;
+  if (!file_.empty() && !kept_.empty()) asio::post(writer_, [this] { write_what_waits(); });
+}
+
+std::pair<VerdictEvents::Entries, VerdictEvents::Steps> VerdictEvents::take_what_waits() {
+  const std::lock_guard lock(mutex_);
+  return {std::exchange(waiting_, {}), steps_};
 }
 
 // After a start or a failure the file is written anew, as it may lack events, or end in half a line.
 void VerdictEvents::write_what_waits() try {
-  const Entries news = take_what_waits();
+  const auto [news, steps] = take_what_waits();
+  const bool have_moved = std::exchange(steps_in_file_, steps) != steps;
+  if (news.empty() && !have_moved) return;
   const bool has_older = !for_file_.empty();
   for (const Entry& entry : news) keep(for_file_, entry);
-  const bool appends = news.size() <= lines_to_spare_;
+  const bool appends = !have_moved && news.size() <= lines_to_spare_;
   std::string lines;
-  for (const Entry& entry : appends ? news : for_file_) lines += event_line(entry.event, entry.t);
+  for (const Entry& entry : appends ? news : for_file_) lines += event_line(entry.event, steps.date_of(entry));
   if (appends) {
     std::ofstream file(file_, std::ios::app);
     file << lines << std::flush;
@@ -92,7 +106,7 @@ std::set<std::string_view> VerdictEvents::in_force() const {
 Json VerdictEvents::up_to(uint64_t number) const {
   Json events = Json::array();
   for (const Entry& entry : kept_) {
-    if (entry.number <= number) events.push_back(event_json(entry.event, entry.t));
+    if (entry.number <= number) events.push_back(event_json(entry.event, steps_.date_of(entry)));
   }
   return events;
 }

@@ -1,6 +1,9 @@
 // The events that date verdicts. A verdict outlasts a restart and any number of other events, so these do too: all of
 // blame, and of other verdicts the beginning of those in force. Nothing but an answer's dates rests on them, so their
 // file is not synced, and a failure to write it is no alarm.
+//
+// They are dated by mesh time, and move with its steps, as harm does. So each is handed over as `t`: its date less the
+// steps that there have been since this start.
 #pragma once
 
 #include <asio/thread_pool.hpp>
@@ -23,6 +26,9 @@ class VerdictEvents {
   // From any thread. It never waits for the disk, which may be another than that of the events file.
   void write(const pb::Event& event, double t);
   void flush();
+  // Mesh time has stepped by so many seconds, after which this start is dated `started`.
+  void on_step(double by, double started);
+  double steps() const { return steps_.own; }
   // With those of earlier boots, oldest first.
   Json up_to(uint64_t number) const;
   // The ids of the verdicts whose beginning it has, and not their end.
@@ -33,21 +39,31 @@ class VerdictEvents {
     pb::Event event;
     double t = 0;
     uint64_t number = 0;
+    bool is_earlier = false;  // than this start
   };
   using Entries = std::deque<Entry>;
+  struct Steps {
+    double own = 0;
+    std::optional<double> earlier;  // none until a step has shown that those were dated by the same clock
+
+    double date_of(const Entry& entry) const { return entry.t + (entry.is_earlier ? earlier.value_or(0) : own); }
+    bool operator==(const Steps&) const = default;
+  };
 
   static void keep(Entries& entries, Entry entry);
-  Entries take_what_waits();
+  std::pair<Entries, Steps> take_what_waits();
   void write_what_waits();
 
   std::filesystem::path file_;
   Entries kept_;
 
-  std::mutex mutex_;  // for this one
+  std::mutex mutex_;  // for these two, between the writer and the rest
   Entries waiting_;
+  Steps steps_;
 
   // For the writer's thread alone.
   Entries for_file_;
+  Steps steps_in_file_;
   size_t lines_to_spare_ = 0;  // until the file is written anew
   asio::thread_pool writer_{1};
 };

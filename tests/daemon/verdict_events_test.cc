@@ -3,6 +3,7 @@
 #include <fstream>
 
 #include "daemon/event_log.h"
+#include "known_bug.h"
 #include "temp_folder.h"
 
 namespace tallymesh {
@@ -27,6 +28,20 @@ class TheEventsOfVerdicts : public testing::Test {
     return ids;
   }
 
+  // The host has been up for so long, and the mesh's time is so far ahead of where it began.
+  void set_time(Duration uptime, Duration ahead) { log_->follow(kNoon + uptime + ahead, Instant(uptime)); }
+  // In whole minutes after noon.
+  std::vector<int64_t> dates() const {
+    std::vector<int64_t> all;
+    const Json reply = log_->since(0);
+    for (const char* list : {"earlier", "events"}) {
+      for (const Json& event : reply.at(list))
+        all.push_back(std::llround((event.at("t").get<double>() - seconds(kNoon.time_since_epoch())) / 60));
+    }
+    return all;
+  }
+
+  static constexpr MeshTime kNoon{1'700'000'000s};
   TempFolder folder_;
   std::optional<EventLog> log_;
 };
@@ -39,6 +54,51 @@ TEST_F(TheEventsOfVerdicts, KeepTheirDatesThroughRestartsAndAreNoNewsToAWatcher)
   restart();
   EXPECT_EQ(log_->since(0).at("earlier"), told);
   EXPECT_TRUE(log_->since(0).at("events").empty());
+}
+
+TEST_F(TheEventsOfVerdicts, AreDatedByTheMeshAndMoveWithItsStepsOnTheDiskToo) {
+  set_time(0min, 0min);
+  record("excluded", "convicted");
+  EXPECT_THAT(dates(), testing::ElementsAre(0));
+  set_time(5min, -60min);
+  record("readmitted", "convicted");
+  EXPECT_THAT(dates(), testing::ElementsAre(-60, -55));
+  set_time(6min, -120min);
+  restart();
+  EXPECT_THAT(dates(), testing::ElementsAre(-120, -115));
+}
+
+TEST_F(TheEventsOfVerdicts, OfAnEarlierStartStayWhenAStepOnlyPutsRightTheClockOfThisOne) {
+  set_time(0min, 0min);
+  record("excluded", "convicted");
+  for (const Duration error : {-60min, 60min}) {
+    restart();
+    set_time(5min, error);
+    set_time(6min, 0min);
+    EXPECT_THAT(dates(), testing::ElementsAre(0));
+  }
+}
+
+TEST_F(TheEventsOfVerdicts, OfAnEarlierStartMoveWithAStepBackBeyondThemAndWithItsUndoing) {
+  set_time(0min, 0min);
+  record("excluded", "convicted");
+  restart();
+  set_time(5min, 0min);
+  set_time(6min, -60min);
+  record("readmitted", "convicted");
+  EXPECT_THAT(dates(), testing::ElementsAre(-60, -54));
+  set_time(7min, 0min);
+  EXPECT_THAT(dates(), testing::ElementsAre(0, 6));
+}
+
+TEST_F(TheEventsOfVerdicts, StayInOrderIfTheClockGoesBackBetweenTwoStarts) {
+  set_time(0min, 0min);
+  record("excluded", "convicted");
+  restart();
+  set_time(5min, -60min);
+  record("readmitted", "convicted");
+  ASSERT_EQ(dates().size(), 2);
+  known_bug("events-keep-a-wrong-date", [&] { EXPECT_LE(dates()[0], dates()[1]); });
 }
 
 TEST_F(TheEventsOfVerdicts, OutlastThousandsOfOthersUnlessTheyBlameNobodyAndHaveEnded) {

@@ -50,5 +50,4 @@ def test_a_verdict_ends_after_it_began_though_the_clocks_have_gone_back(tmp_path
         eventually(lambda: all(router.events("readmitted") for router in ring), "the verdict to end", 60)
         told = tally("explain", *sockets, check=False).stdout
         began, ended = re.findall(r"unstable from (.{19})\S* until (.{19})", told)[-1]
-        with known_bug("events-keep-a-wrong-date"):
-            assert began <= ended
+        assert began <= ended

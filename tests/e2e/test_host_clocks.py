@@ -1,12 +1,18 @@
 """Real routers on hosts that reboot, with NTP, without it, and with a wrong clock: see testbed/machine."""
 
+import json
+import re
 import subprocess
 import sys
 import time
+from contextlib import ExitStack
 from pathlib import Path
 
-from labs import wait_until
+import pytest
+from labs import BIN, wait_until
 from plain_mesh import Machine
+from small_mesh import NAMES, SmallMesh, mesh  # noqa: F401
+from test_prometheus import fetch
 from test_resume import Line, line  # noqa: F401
 
 HOUR = 3600
@@ -54,6 +60,26 @@ def test_a_mesh_that_is_told_to_do_without_ntp_seals_after_a_reboot(line: Line) 
     for _ in ("new", "with its stores"):
         reboot_without_ntp(line, "abc")
         line.await_seals("abc")
+
+
+def test_a_verdicts_dates_move_with_the_mesh_also_under_an_open_page(
+        mesh: SmallMesh, monkeypatch: pytest.MonkeyPatch) -> None:  # noqa: F811
+    monkeypatch.setenv("TALLY_KEYS", str(mesh.keys))
+    mesh.plant("x")
+    mesh.await_blame("convicted:x", at=NAMES)
+    began = time.time()
+    command = [BIN / "tally", "web", "--port", "0", *mesh.sockets(*"abcd")]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True) as web, ExitStack() as end:
+        end.callback(web.kill)
+        address = next(found[1] for said in web.stdout or [] if (found := re.search(r"http://([^/ ]+)", said)))
+
+        def dates_on_the_page() -> list[float]:
+            return [one["from"] for one in json.loads(fetch(address, "/view.json", 120))["verdicts"]]
+
+        wait_until(lambda: dates_on_the_page() == [pytest.approx(began, abs=HOUR / 2)])
+        for name in NAMES:
+            mesh.machine(name).set_clock(-HOUR, synchronised=True)
+        wait_until(lambda: dates_on_the_page() == [pytest.approx(began - HOUR, abs=HOUR / 2)])
 
 
 def test_a_host_that_reboots_an_hour_behind_takes_the_time_of_the_mesh(line: Line) -> None:  # noqa: F811

@@ -15,6 +15,9 @@ Json EventCursors::read_on(const Contact& contact, std::optional<double> earlier
   const std::chrono::duration<double> age = std::chrono::steady_clock::now() - made_;
   Json reply = contact.client.events(cursor.next);
   if (cursor.next != 0 && reply.at("boot") != cursor.boot) reply = contact.client.events(0);
+  const double steps_s = reply.value("steps_s", 0.0);
+  const bool is_redated = cursor.next != 0 && steps_s != cursor.steps_s;
+  cursor.read_at += steps_s - cursor.steps_s;
   Json events = Json::array();
   const uint64_t first_given = reply.at("next").get<uint64_t>() - reply.at("events").size();
   if (cursor.next != 0 && reply.at("boot") == cursor.boot && first_given > cursor.next) {
@@ -26,7 +29,7 @@ Json EventCursors::read_on(const Contact& contact, std::optional<double> earlier
     reply = contact.client.events(0);
   }
   const bool is_late = passes_over_the_past_ && cursor.boot.is_null();
-  cursor = {reply.at("boot"), reply.at("next"), reply.value("now", 0.0)};
+  cursor = {reply.at("boot"), reply.at("next"), reply.value("now", 0.0), steps_s, is_redated};
   const double made_at = cursor.read_at - age.count();
   const auto add = [&](const Json& line) {
     pb::Event event;
@@ -38,6 +41,13 @@ Json EventCursors::read_on(const Contact& contact, std::optional<double> earlier
   }
   for (const Json& line : reply.at("events")) add(line);
   return events;
+}
+
+bool EventCursors::rewind_if_redated(const Contact& contact) {
+  Cursor& cursor = cursors_.at(contact.name);
+  if (!cursor.is_redated) return false;
+  cursor = {};
+  return true;
 }
 
 }  // namespace tallymesh::incident
