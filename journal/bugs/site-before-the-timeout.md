@@ -1,12 +1,19 @@
 # site-before-the-timeout: a site that has just been cut off speaks for the mesh
 
-**State:** not reached.
-**Known issue:** For up to `dead_time_ms` after a site of more than `f` routers is cut off, `tally` there can give an answer that lacks what the rest of the mesh has learned since the cut, with status 0.
+**State:** partly fixed; the rest is impossible.
+**Known issue:** If the links of a site that is cut off take longer than usual to time out, or a liar on the only way out keeps them up, `tally` there can give an answer that lacks what the rest of the mesh has learned since, with status 0.
 
 **How it showed.** A second reader paused the one router that joined a site of three, or of five, to the rest, and gave an order in the rest. `tally show orders` in the site said "No order is in force" four times, with status 0.
 
 **Cause.** The 2f nearest routers sign, and more than f of them are in the site. Whether they reach most of the mesh is read from their maps, which change only when the link times out.
 
-**What a fix would take.** Signatures of most of the mesh for each answer, or a wait of `dead_time_ms` before each. Neither was tried.
+**Fix.** If the routers that were heard or have signed are no more than half of the mesh, a command waits until an idle link would have timed out, and half a second more. Then it reads their maps again. `watch` and the page do not wait, as they ask again anyway.
 
-**Test.** `test_a_site_does_not_speak_for_the_mesh_before_its_links_time_out`, in `tests/e2e/test_whole_answers.py`, is expected to fail.
+Signatures of most of the mesh were weighed, and not built. Each has a route of its own, and a relay four hops away passes 16 queries a second: in a ring of 64, two questions a second would exhaust that.
+
+**Cost.** Such an answer takes 1.4 s with the default `dead_time_ms`, and 4.5 s with the longest. That is any answer from one socket in a mesh of 4f + 2 routers or more. A status has the new field `dead_time_ms`.
+
+**Why the rest stays.** A neighbour that has been slow gets up to four dead times, and one that lies can keep its link up for ever, while it passes nothing new. The site then hears just what it hears in a quiet mesh, and no wait tells the two apart.
+Fresh signatures from beyond would, but a liar that withholds those could then spoil every answer of a site that is not cut off. A longer wait would cover the slow neighbour only, at 2.5 s to 16 s for each answer.
+
+**Test.** `test_a_site_does_not_speak_for_the_mesh_before_its_links_time_out`, in `tests/e2e/test_whole_answers.py`. It froze the map for ever, and now does so for the time that a link takes. The old case is `test_nor_does_it_if_they_take_longer`, and is expected to fail.

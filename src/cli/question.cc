@@ -87,7 +87,7 @@ void Question::answer(const Needs& needs, const Compose& compose, const std::str
   const incident::Mesh& mesh = briefing.mesh();
   if (needs.scope.detail != incident::Statuses::With::kNoMore && mesh.contacts().size() > kMostRoutersToList)
     throw std::invalid_argument("so many routers could give millions of rows; name one with --router");
-  Accounts& accounts = needs.signed_for == Needs::Signed::kNothing ? briefing.read() : briefing.gather();
+  Accounts& accounts = needs.signed_for == Needs::Signed::kNothing ? briefing.read() : briefing.gather_for_good();
   incident::Answers more = follow_up(needs, mesh, accounts);
   count_as_silent(more.silent, accounts);
   require_an_answer(accounts.silent, accounts.heard.size());

@@ -1,9 +1,12 @@
 """An answer says "none", "0" or "up", and exits with 0, only if it has heard enough to know."""
 import contextlib
+import functools
 import json
+import math
 import shutil
 import signal
 import subprocess
+import time
 from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
 from typing import Any
@@ -112,15 +115,25 @@ def test_neither_half_of_an_even_split_speaks_for_the_mesh(tmp_path: Path, monke
         assert [row["id"] for row in both["exclusions"]] == ["convicted:s"]
 
 
+def status_of_orders_in_a_site(mesh: SmallMesh, unaware_s: float) -> int:
+    """For so long from the first question, q's socket goes on giving its reach of before the cut."""
+    reach = {key: mesh.status("q")[key] for key in ("joined_routers", "reachable_routers", "links_up")}
+    cut_off(mesh, "pqr")
+    tally("avoid", "b", *mesh.sockets("a"))
+    first_asked = functools.cache(time.monotonic)
+    unaware = on_status(lambda reply: reply.update(reach if first_asked() + unaware_s > time.monotonic() else {}))
+    return int(tally("show", "orders", *mesh.sockets(mesh.liar("q", unaware)), check=False).returncode)
+
+
 def test_a_site_does_not_speak_for_the_mesh_before_its_links_time_out(with_a_site: SmallMesh) -> None:
-    """That lasts for `dead_time_ms` at most, so q's socket is made to go on giving its reach of then."""
-    reach = {key: with_a_site.status("q")[key] for key in ("joined_routers", "reachable_routers", "links_up")}
-    cut_off(with_a_site, "pqr")
-    tally("avoid", "b", *with_a_site.sockets("a"))
-    unaware = with_a_site.liar("q", on_status(lambda reply: reply.update(reach)))
-    said = tally("show", "orders", *with_a_site.sockets(unaware), check=False)
+    """An idle link takes twice the dead time."""
+    assert status_of_orders_in_a_site(with_a_site, unaware_s=4) == 3
+
+
+def test_nor_does_it_if_they_take_longer(with_a_site: SmallMesh) -> None:
+    status = status_of_orders_in_a_site(with_a_site, unaware_s=math.inf)
     with known_bug("site-before-the-timeout"):
-        assert said.returncode == 3
+        assert status == 3
 
 
 def test_a_full_list_of_harm_is_a_caveat(mesh: SmallMesh) -> None:

@@ -81,6 +81,13 @@ size_t Accounts::witnesses() const {
   return std::ranges::count_if(heard, [](const Account& account) { return account.status.has_value(); });
 }
 
+size_t Accounts::size_of_mesh() const {
+  std::vector<size_t> claims = {0};
+  for (const Account& account : heard) claims.push_back(account.status ? account.status->mesh_routers() : 0);
+  std::ranges::sort(claims);
+  return claims[claims.size() / 2];
+}
+
 Names Accounts::observers() const {
   Names names;
   for (const Account& account : heard) {

@@ -114,7 +114,8 @@ struct Accounts {
   // their own conviction though it is pardoned: a pardon cuts off the old key before it can hear the news.
   void set_aside_convicted();
   size_t witnesses() const;
-  Names observers() const;  // those that say that they are in observe-only mode
+  size_t size_of_mesh() const;  // without convicts, by the middle one of their words
+  Names observers() const;      // those that say that they are in observe-only mode
   // How many of those heard may lie.
   size_t most_liars() const;
   bool may_be_behind() const { return support && support->may_be_behind(); }

@@ -12,6 +12,7 @@ namespace {
 constexpr Duration kTimeToSettle = 1s;
 constexpr Duration kTimeToSpread = limits::kDelta * 1s;  // for a verdict that is new, or takes the slow lane
 constexpr Duration kBetweenTries = 100ms;                // and as much more each time
+constexpr Duration kTimeToAdvertise = 500ms;             // that a link is down
 // While nothing changes.
 constexpr Duration kSupportLasts = 30s;
 constexpr Duration kDoubtLasts = 2s;
@@ -96,6 +97,22 @@ Names routers_in(const std::string& item) {
   return words[0] == "congested" ? Names() : Names(words.begin() + 1, words.end());
 }
 
+bool has_word_of_most(const Accounts& accounts) {
+  std::set<std::string_view> routers;
+  for (const Account& account : accounts.heard) routers.insert(account.name);
+  for (const Support::Signer& signer : accounts.support.value().signers) routers.insert(signer.name);
+  return 2 * routers.size() > accounts.size_of_mesh();
+}
+
+// By the middle one of their settings, as an idle link takes it: see Liveness::deadline().
+Duration time_to_notice_a_cut(const Accounts& accounts) {
+  std::vector<Duration> claims;
+  for (const Account& account : accounts.heard) claims.emplace_back(account.status->dead_time_ms() * 1ms);
+  std::ranges::sort(claims);
+  const Duration dead_time = std::min(claims[claims.size() / 2], limits::kLongestDeadTime);
+  return std::max(limits::kIdleDeadTime, 2 * dead_time) + kTimeToAdvertise;
+}
+
 }  // namespace
 
 Accounts& Briefing::read() {
@@ -138,6 +155,14 @@ Accounts& Briefing::gather() {
                    std::chrono::steady_clock::now() + (is_settled ? kSupportLasts : kDoubtLasts)};
   }
   return accounts;
+}
+
+Accounts& Briefing::gather_for_good() {
+  const auto began = std::chrono::steady_clock::now();
+  Accounts& accounts = gather();
+  if (accounts.heard.empty() || accounts.may_be_behind() || has_word_of_most(accounts)) return accounts;
+  std::this_thread::sleep_until(began + time_to_notice_a_cut(accounts));
+  return gather();
 }
 
 // Those that came since the first try. Not one that may have replaced an earlier claim, as a conviction does an

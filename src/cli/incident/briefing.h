@@ -16,7 +16,10 @@ class Briefing {
   // With their support, if any router was heard. While nothing changes, that is asked for only now and then. Valid
   // until the next call.
   Accounts& gather();
-  // The same, with nothing signed.
+  // For an answer that is given only once. A site that has just been cut off still takes its links for up. So unless
+  // most of the mesh has been heard or has signed, this waits until they would have timed out, and looks again.
+  Accounts& gather_for_good();
+  // With nothing signed.
   Accounts& read();
   void renew_trust() { inquiry_.renew_trust(); }
   // As of the last gather(), unless that was of verdicts only. See map_of() and qualify_links().

@@ -7,13 +7,6 @@
 namespace tallymesh::incident {
 namespace {
 
-size_t size_of_mesh(const Accounts& accounts) {
-  std::vector<size_t> claims = {0};
-  for (const Account& account : accounts.heard) claims.push_back(account.status ? account.status->mesh_routers() : 0);
-  std::ranges::sort(claims);
-  return claims[claims.size() / 2];
-}
-
 size_t routers_out_of_reach(const Accounts& accounts) {
   std::vector<size_t> claims = {0};
   for (const Account& account : accounts.heard) {
@@ -51,7 +44,7 @@ Coverage::Coverage(const Mesh& mesh, const Accounts& accounts, Of subject, const
       heard_convicts_.push_back(account.name);
   }
   not_heard_.assign(missing.begin(), missing.end());
-  const size_t routers = size_of_mesh(accounts);
+  const size_t routers = accounts.size_of_mesh();
   out_of_reach_ = routers_out_of_reach(accounts);
   is_split_ = !cut_off_.empty() || (out_of_reach_ > 0 && heard_ + out_of_reach_ > routers);
   not_asked_ = routers - std::min(routers, heard_ + silent_.size());

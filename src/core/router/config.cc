@@ -57,7 +57,7 @@ std::string check_terms(const RouterConfig& config) {
     return fmt::format("the interval must be from {} to {} seconds", seconds(limits::kReportSlack / 2),
                        seconds(limits::kLongestInterval));
   }
-  if (config.dead_time < limits::kReceiptDelay || config.dead_time > 2s) {
+  if (config.dead_time < limits::kReceiptDelay || config.dead_time > limits::kLongestDeadTime) {
     return fmt::format("the dead time must be from {} to 2000 ms", limits::kReceiptDelay / 1ms);
   }
   return check_certificate(config);
