@@ -1,16 +1,16 @@
 # verdict-missing-from-seals: after the clocks went back, seals lacked a verdict that was in force
 
-**State:** partly fixed; the rest was not reached.
-**Known issue:** After the clocks have gone back, up to 11 seals lack a `lossy` or `unstable` verdict that is in force, if none of the epochs just before its date had been sealed, and the router was away when it came or has restarted since.
+**State:** partly fixed; the rest was tried and failed.
+**Known issue:** After the clocks have gone back, up to 11 seals lack a `lossy` or `unstable` verdict that is in force, if none of the epochs just before its date had been sealed, and the router was away when it came.
 
 **How it showed.** Found by a tester. The clocks went back by 50 s. 10 of 33 seals were of the empty set, while `unstable:b:c` was in force.
 
 **Cause.** A verdict without blame that is dated far ahead counts at once, but not for the last epochs before its date, where it looks like a new one.
 
-**Fix.** A router skips those epochs if one of them is spent, or if it saw the verdict come at its date. Either shows that the mesh has been there. To skip for any date would let one liar stop all seals.
+**Fix.** A router skips those epochs if one of them is spent, or if it saw the verdict come at its date, which it stores with the verdict. Either shows that the mesh has been there. To skip for any date would let one liar stop all seals.
 A first attempt at that left routers without a seal for over 20 s, as there were 24 such epochs. A new verdict needs only 11, and now has those.
 
-**Test.** `AnothersVerdictWithoutBlame.IsInEverySealWhile…`. `StopsNoSealByADateThatTheMeshHasNeverSeen` guards the other side. `IsInEverySealThoughNoneWasMadeAroundItsDate` failed before the second of those. `…AndTheRouterHasRebooted` shows what is left, and is expected to fail: the dates that were seen are not stored.
+**Test.** `AnothersVerdictWithoutBlame.IsInEverySealWhile…`. `StopsNoSealByADateThatTheMeshHasNeverSeen` guards the other side. `IsInEverySealThoughNoneWasMadeAroundItsDate` failed before the second of those. `…AndTheRouterHasRebooted` failed until that was stored. `…AndTheRouterWasAway` shows what is left, and is expected to fail.
 
 **Second reader.** That test's check is unchanged and must now hold. The new expected failure has both of its old checks.
 

@@ -230,6 +230,16 @@ TEST(AnothersVerdictWithoutBlame, IsInEverySealThoughNoneWasMadeAroundItsDateAnd
   keeper.step_clock(0s);
   std::set<std::string> seals;
   for (int round = 0; round < 7; ++round) seals.merge(next_seals(keeper));
+  EXPECT_EQ(seals, what_it_excludes(keeper));
+}
+
+// The next test gives the router the same inputs.
+TEST(AnothersVerdictWithoutBlame, IsInEverySealThoughNoneWasMadeAroundItsDateAndTheRouterWasAway) {
+  Keeper keeper;
+  keeper.step_clock(-50s);
+  keeper.keep(declaration({1, 2}));
+  std::set<std::string> seals;
+  for (int round = 0; round < 7; ++round) seals.merge(next_seals(keeper));
   ASSERT_THAT(seals, testing::IsSupersetOf(what_it_excludes(keeper)));
   known_bug("verdict-missing-from-seals", [&] { EXPECT_EQ(seals, what_it_excludes(keeper)); });
 }

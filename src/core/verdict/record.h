@@ -52,7 +52,8 @@ struct Record {
   std::vector<Party> parties;      // in path order, a declaration's author first; for a pardon, with the new generation
   std::optional<Verdict> verdict;  // none for a pardon or a free slot
   Epoch epoch = 0;
-  double taken_at = 0;  // by this router: see pb::Exclusion
+  double taken_at = 0;        // by this router: see pb::Exclusion
+  bool is_date_seen = false;  // a verdict without blame came here at about its date, so the mesh has been there
   std::string detail;
   bool was_cut_off = false;             // as in pb::Declaration
   uint32_t spared = 0;                  // likewise
