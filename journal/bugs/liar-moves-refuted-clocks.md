@@ -1,7 +1,7 @@
 # liar-moves-refuted-clocks: one liar sets the time of routers whose disks refute their clocks
 
-**State:** partly fixed; the rest was not reached.
-**Known issue:** If a liar claims the wrong time with which some correct hosts have booted, and they and the liars are more than `f`, routers that step to that time seal by it, though no synchronised clock bears it out.
+**State:** partly fixed; the rest is impossible.
+**Known issue:** If a liar claims the wrong time with which some correct hosts have booted, their routers seal by it, though no synchronised clock bears it out. If they are most of the mesh, so do the others.
 
 **How it showed.** It was known when [few-know-the-time](few-know-the-time.md) was partly fixed, and is the price of that.
 
@@ -18,5 +18,12 @@ That goes for every step to the time of others, or a router with an empty disk w
 With two ahead, the other five followed and sealed nothing, also after three of them restarted or lost their disks. With NTP at three hosts, all seven sealed by the true time within 45 s.
 The rule at first also covered a step past seconds that are proven sealed, so `AMeshThatGoesBackTwelveMinutesAndKeepsOneDisk` never sealed again. No liar chooses that time, so it now counts as the host's own.
 
-**What is left.** With three ahead, all seven sealed a day ahead on the word of one. One router is enough to bear out a host's own clock, and that host then counts as knowing. `SealsNoFutureEpochOnTheWordOfOneWhoseTimeFHostsShare` shows it, and is expected to fail.
-To count only those that know at first hand would keep every router that steps from sealing, in a running mesh with at most `f` synchronised hosts. By reading, a liar could also add witnesses by replaying the old advertisements of neighbours that are down.
+With three ahead, all seven sealed a day ahead on the word of one. One router is enough to bear out a host's own clock, and that host then counted as knowing.
+
+**Second fix.** A router whose clock is borne out by too few advertises `VOUCHED` in place of `KEPT`, also after a restart. Such routers count toward the `f` + 1 only if most of the mesh knows the time, so one `tally resume` still does where most clocks are right.
+A step past proven seals counts as the host's own only if the host's clock lies among those seals. In the simulator, one router had led the others into seals of a day ahead, and all nine then sealed beyond them.
+`SealsNoFutureEpochOnTheWordOfOneWhoseTimeFHostsShare`, `NorDoesItOnceThoseHostsHaveRestarted` and `AMeshThatHasSealedInTheFuture.IsNotLuredPastThoseSealsByOneRouter` fail before. In `…OnTheWordOfFRouters` both of the two are now resumed, as both may lie.
+It costs this: with at most `f` synchronised hosts, and wrong clocks at half of the mesh, those routers seal only once `f` + 1 are resumed. A vouched router walks its map once a second.
+
+**Why the rest stays.** A liar advertises just what a router does whose host has NTP. A host that boots with that router's time seals in both cases or in neither. If in neither, a mesh with one time server, or one `tally resume`, seals nothing after a power cut.
+The second check of `…OnTheWordOfOneWhoseTimeFHostsShare` shows it, and is expected to fail. By reading, a liar could also add witnesses by replaying the old advertisements of neighbours that are down.

@@ -9,8 +9,8 @@ constexpr std::string_view kCoreAndEdges = "pqrabcdez";
 // A core of p, q and r, each with two edges. Times are in seconds.
 class NineClocks {
  public:
-  explicit NineClocks(const std::vector<std::string>& events, const sim::Options& options = {})
-      : run(scenario_of(events), options) {
+  explicit NineClocks(const std::vector<std::string>& events, const sim::Options& options = {}, int lasts = 120)
+      : run(scenario_of(events, lasts), options) {
     run.run_until(1s);
     start_ = status('a').mesh_time() - 1;
   }
@@ -46,12 +46,12 @@ class NineClocks {
   sim::Simulation run;
 
  private:
-  static scenario::Scenario scenario_of(const std::vector<std::string>& events) {
+  static scenario::Scenario scenario_of(const std::vector<std::string>& events, int lasts) {
     Sketch map;
     map.line({"p", "q", "r", "p"}).line({"a", "p", "b"}).line({"c", "q", "d"}).line({"e", "r", "z"});
-    return map.scenario(1, fmt::format("duration_s: 120\nprotocol: {{k: 1, max_compromised: 2}}\n"
+    return map.scenario(1, fmt::format("duration_s: {}\nprotocol: {{k: 1, max_compromised: 2}}\n"
                                        "traffic: {{pps_per_router: 0}}\nevents: [{}]",
-                                       fmt::join(events, ", ")));
+                                       lasts, fmt::join(events, ", ")));
   }
 
   double start_ = 0;
@@ -231,6 +231,16 @@ TEST(AMeshWhoseTimeIsAGuess, SealsNothingIfThatIsBehindEither) {
   EXPECT_EQ(mesh.routers_that(is_sealing), kCoreAndEdges);
 }
 
+TEST(AMeshWhoseTimeIsAGuess, SealsNothingForARouterThatWasResumedBeforeItTookThatTime) {
+  NineClocks mesh({NineClocks::reboot("pqrbcdez", 10, 3600, 200, 3), NineClocks::reboot("a", 10, 30, 200),
+                   "{at_s: 10, partition: [a], for_s: 10}"});
+  mesh.run.run_until(15s);
+  ASSERT_EQ(mesh.run.router("a")->resume(true), "");
+  mesh.run.run_until(45s);
+  ASSERT_GT(mesh.status('a').mesh_time(), mesh.status('z').mesh_time() - 1);
+  EXPECT_EQ(mesh.routers_that(is_sealing), "");
+}
+
 // By those clocks the last seals came after the reboot.
 TEST(AMeshWhoseTimeIsAGuess, SealsNothingIfThatIsALittleBehindAndARouterRestarts) {
   NineClocks mesh({NineClocks::reboot("pqrbcdez", 40, -25, 200, 3), "{at_s: 40, partition: [a], for_s: 6}",
@@ -241,28 +251,70 @@ TEST(AMeshWhoseTimeIsAGuess, SealsNothingIfThatIsALittleBehindAndARouterRestarts
   }
 }
 
-// The others cannot tell a and p, which are resumed with a wrong time, from liars.
-TEST(AMeshWhoseDisksRefuteItsClocks, SealsNoFutureEpochOnTheWordOfFRouters) {
-  NineClocks mesh({NineClocks::reboot("qrbcdez", 10, -3600, 200, 3), NineClocks::reboot("ap", 10, 86'400, 200),
-                   "{at_s: 10, partition: [a, p], for_s: 15}"});
-  const double began = mesh.status('z').mesh_time();
-  mesh.run.run_until(20s);
-  ASSERT_EQ(mesh.run.router("a")->resume(true), "");
-  mesh.run.run_until(60s);
-  EXPECT_LT(mesh.status('z').sealed_epoch(), began + 60);
+class AMeshWhoseDisksRefuteItsClocks : public testing::Test {
+ protected:
+  // These boot a day ahead behind a cut, and some are resumed with that time. The others cannot tell those from liars.
+  NineClocks& a_minute_with(std::string_view ahead, std::string_view resumed, const std::string& more_events = "") {
+    std::string behind;
+    std::ranges::copy_if(kCoreAndEdges, std::back_inserter(behind),
+                         [&](char one) { return ahead.find(one) == std::string_view::npos; });
+    mesh_.emplace(
+        std::vector{NineClocks::reboot(behind, 10, -3600, 200, 3), NineClocks::reboot(ahead, 10, 86'400, 200),
+                    fmt::format("{{at_s: 10, partition: [{}], for_s: 15}}, {}", fmt::join(ahead, ", "), more_events)});
+    began_ = mesh_->status('z').mesh_time();
+    mesh_->run.run_until(20s);
+    for (const char router : resumed) EXPECT_EQ(mesh_->run.router(std::string(1, router))->resume(true), "");
+    mesh_->run.run_until(60s);
+    return *mesh_;
+  }
+  std::string those_that_sealed_ahead() {
+    return mesh_->routers_that([&](const auto& one) { return one.sealed_epoch() >= began_ + 60; });
+  }
+
+ private:
+  std::optional<NineClocks> mesh_;
+  double began_ = 0;
+};
+
+TEST_F(AMeshWhoseDisksRefuteItsClocks, SealsNoFutureEpochOnTheWordOfFRouters) {
+  NineClocks& mesh = a_minute_with("ap", "ap");
+  EXPECT_EQ(those_that_sealed_ahead(), "pa");
   ASSERT_EQ(mesh.run.router("q")->resume(false), "");  // the third that vouches for it
   mesh.run.run_until(70s);
   EXPECT_EQ(mesh.routers_that(is_sealing), kCoreAndEdges);
 }
 
-TEST(AMeshWhoseDisksRefuteItsClocks, SealsNoFutureEpochOnTheWordOfOneWhoseTimeFHostsShare) {
-  NineClocks mesh({NineClocks::reboot("qrcdez", 10, -3600, 200, 3), NineClocks::reboot("abp", 10, 86'400, 200),
-                   "{at_s: 10, partition: [a, b, p], for_s: 15}"});
-  const double began = mesh.status('z').mesh_time();
-  mesh.run.run_until(20s);
-  ASSERT_EQ(mesh.run.router("a")->resume(true), "");
-  mesh.run.run_until(60s);
-  known_bug("liar-moves-refuted-clocks", [&] { EXPECT_LT(mesh.status('z').sealed_epoch(), began + 60); });
+TEST_F(AMeshWhoseDisksRefuteItsClocks, SealsNoFutureEpochOnTheWordOfOneWhoseTimeFHostsShare) {
+  a_minute_with("abp", "a");
+  EXPECT_EQ(those_that_sealed_ahead().find_first_not_of("abp"), std::string::npos) << those_that_sealed_ahead();
+  known_bug("liar-moves-refuted-clocks", [&] { EXPECT_EQ(those_that_sealed_ahead(), "a"); });
+}
+
+TEST_F(AMeshWhoseDisksRefuteItsClocks, NorDoesItOnceThoseHostsHaveRestarted) {
+  NineClocks& mesh = a_minute_with("abp", "a", "{at_s: 40, crash: [b, p], for_s: 1}");
+  mesh.run.run_until(80s);
+  EXPECT_EQ(those_that_sealed_ahead().find_first_not_of("abp"), std::string::npos) << those_that_sealed_ahead();
+}
+
+TEST_F(AMeshWhoseDisksRefuteItsClocks, SealsOnTheWordOfOneWhoseTimeMostHostsShare) {
+  a_minute_with("abcpq", "a");
+  EXPECT_EQ(those_that_sealed_ahead(), kCoreAndEdges);
+}
+
+// The mesh was once resumed a day ahead. After a power cut, a claims a time among those seals, and then the one
+// after them. It and p are no more than f.
+TEST(AMeshThatHasSealedInTheFuture, IsNotLuredPastThoseSealsByOneRouter) {
+  NineClocks mesh({NineClocks::reboot(kCoreAndEdges, 10, 86'400, 190),
+                   NineClocks::reboot("qrbcdez", 260, -3600, 200, 3), NineClocks::shift("ap", 260, 86'400 - 240),
+                   "{at_s: 260, crash: [a, p], for_s: 1, disk: empty}", "{at_s: 260, partition: [a, p], for_s: 6}"},
+                  {}, 340);
+  for (const Duration at : {20s, 265s, 280s}) {
+    mesh.run.run_until(at);
+    ASSERT_EQ(mesh.run.router("a")->resume(true), "");
+  }
+  mesh.run.run_until(335s);
+  EXPECT_THAT(mesh.routers_that(is_sealing), testing::AnyOf("a", "pa"));
+  EXPECT_EQ(mesh.routers_that_said("past seconds that the mesh has sealed"), "abcdepqrz");
 }
 
 // c has failed its links once. It and d then follow the other four, one a moment before the other.

@@ -37,8 +37,6 @@ class History {
 
   void set_requires_ntp(bool requires_ntp) { requires_ntp_ = requires_ntp; }
   bool requires_ntp() const { return requires_ntp_; }
-  // The operator has resumed it since the last poll.
-  bool is_just_resumed() const { return owes_resume_; }
   // After the ledger's.
   void load(const std::map<std::string, std::string>& stored);
   // The store was whole until this start erased what is disowned. So no router that is away has anything that it lost.

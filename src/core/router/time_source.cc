@@ -20,12 +20,15 @@ constexpr Duration kSpentInAdvance = 2 * limits::kPulsePeriod * 1s;  // by the d
 
 const std::string kShiftKey = std::string(verdict::Ledger::kAsideKeys) + "shift";
 const std::string kUncheckedKey = std::string(verdict::Ledger::kAsideKeys) + "unchecked-clock";
+// Its values.
+constexpr std::string_view kUnchecked = "1";
+constexpr std::string_view kOnlyVouched = "vouched";
 
 }  // namespace
 
 // So that routers which restart with the right time need no step to rejoin. A wrong shift costs just that step.
 void TimeSource::load(const std::map<std::string, std::string>& stored) {
-  is_noted_unchecked_ = stored.contains(kUncheckedKey);
+  if (stored.contains(kUncheckedKey)) noted_doubt_ = stored.at(kUncheckedKey);
   const auto entry = stored.find(kShiftKey);
   if (entry == stored.end()) return;
   int64_t shift_s = 0;
@@ -37,17 +40,21 @@ void TimeSource::load(const std::map<std::string, std::string>& stored) {
 // A host's clock by which it has sealed since the host booted is as good as before the restart.
 void TimeSource::on_start(const Ranges& spent, bool has_run_on) {
   if (!spent.empty()) first_spent_ = spent[0].from;
-  if (!has_run_on || is_noted_unchecked_) return;
+  if (!has_run_on || (!noted_doubt_.empty() && noted_doubt_ != kOnlyVouched)) return;
   const MeshTime booted = clock_.mesh_of(Instant(0s));
   for (const auto& range : spent) {
     const bool has_begun = MeshTime(static_cast<int64_t>(range.from) * 1s) <= clock_.mesh() + kSpentInAdvance;
     is_checked_ |= has_begun && MeshTime(static_cast<int64_t>(range.to) * 1s) > booted + kSpentInAdvance;
   }
+  rests_on_few_ = is_checked_ && noted_doubt_ == kOnlyVouched;
 }
 
 void TimeSource::poll(bool is_sealing, std::optional<link::Dissent> dissent) {
   flooding_.set_dissent(dissent);
   if (!is_sealing) kept_from_ = std::max(kept_from_, clock_.now() + limits::kDelta * 1s);
+  if (rests_on_few_ &&
+      (clock_.is_confirmed() || (second_looks_.due(clock_.now()) && find_witnesses() == Witnesses::kEnough)))
+    rests_on_few_ = false;
   set_basis(find_basis(), routing::Flooding::News::kGood);
   const bool has_host_moved = std::chrono::abs(clock_.adjusted() - told_error_) > limits::kFarOff;
   if (clock_.is_contradicted() && has_host_moved && may_speak_up()) {
@@ -63,9 +70,10 @@ void TimeSource::poll(bool is_sealing, std::optional<link::Dissent> dissent) {
 void TimeSource::note_if_unchecked(bool is_sealing) {
   const bool is_borne_out = is_sealing || is_checked_ || Clock::knows(clock_.basis());
   const bool is_unchecked = !is_borne_out || std::chrono::abs(clock_.adjusted()) > Clock::kTolerance;
-  if (is_unchecked == is_noted_unchecked_ || !ledger_.may_store_aside()) return;
-  is_noted_unchecked_ = is_unchecked;
-  ledger_.store_aside(kUncheckedKey, is_unchecked ? "1" : "");
+  const std::string_view doubt = is_unchecked ? kUnchecked : rests_on_few_ ? kOnlyVouched : "";
+  if (doubt == noted_doubt_ || !ledger_.may_store_aside()) return;
+  noted_doubt_ = doubt;
+  ledger_.store_aside(kUncheckedKey, noted_doubt_);
 }
 
 bool TimeSource::may_speak_up() const {
@@ -75,7 +83,8 @@ bool TimeSource::may_speak_up() const {
 Clock::Basis TimeSource::find_basis() const {
   if (clock_.is_confirmed()) return Clock::Basis::kSynchronised;
   if (clock_.is_contradicted()) return may_speak_up() ? Clock::Basis::kContradicted : clock_.basis();
-  if (Clock::knows(clock_.basis()) || clock_.now() >= kept_from_) return Clock::Basis::kKept;
+  if (Clock::knows(clock_.basis()) || clock_.now() >= kept_from_)
+    return rests_on_few_ ? Clock::Basis::kVouched : Clock::Basis::kKept;
   return clock_.epoch() + kTimeRound < first_spent_ ? Clock::Basis::kRefuted : Clock::Basis::kGuessed;
 }
 
@@ -141,19 +150,31 @@ std::optional<Shift> TimeSource::take_step() {
   return step_;
 }
 
-bool TimeSource::finds_support() {
-  const auto knows = [&](RouterId router) {
+// Those that a liar may have talked into their hosts' wrong time count only if they are most of the mesh.
+TimeSource::Witnesses TimeSource::find_witnesses() const {
+  size_t knowing = 0;
+  size_t vouched = 0;
+  for (const RouterId router : routing::joined_to(topology_, self_.id())) {
     const auto& node = topology_.node(router);
     // One from before the clocks went back speaks of another time, and stands until its author has outbid it.
     const bool is_of_this_time = node.signed_in <= clock_.epoch() + limits::kDelta;
-    return router != self_.id() && Clock::knows(node.time_basis) && is_of_this_time;
-  };
+    if (router == self_.id() || !Clock::knows(node.time_basis) || !is_of_this_time) continue;
+    ++knowing;
+    vouched += node.time_basis == Clock::Basis::kVouched;
+  }
+  if (knowing == 0) return Witnesses::kNone;
+  const size_t f = self_.certificate.max_compromised;
+  if (knowing - vouched > f) return Witnesses::kEnough;
+  const size_t all = routing::certified_from(topology_, self_.id()).size();
+  return knowing + 1 == all || (knowing > f && 2 * knowing > all) ? Witnesses::kEnough : Witnesses::kFew;
+}
+
+bool TimeSource::finds_support() {
   // One is enough to bear out the host's own clock. A time that it has taken from others may be that of f liars.
   const auto are_enough = [&] {
-    const size_t knowing = std::ranges::count_if(routing::joined_to(topology_, self_.id()), knows);
-    if (knowing == 0 || !is_hearsay_) return knowing > 0;
-    return knowing > self_.certificate.max_compromised ||
-           knowing + 1 == routing::certified_from(topology_, self_.id()).size();
+    const Witnesses witnesses = find_witnesses();
+    rests_on_few_ = witnesses == Witnesses::kFew && !is_hearsay_;
+    return rests_on_few_ || witnesses == Witnesses::kEnough;
   };
   if (is_checked_ || Clock::knows(clock_.basis()) || (searches_.due(clock_.now()) && are_enough())) {
     support_overdue_.reset();
@@ -180,12 +201,13 @@ bool TimeSource::is_that_of_synchronised_hosts() const {
 
 void TimeSource::on_resume() {
   is_checked_ = true;
+  rests_on_few_ = false;
   kept_from_ = clock_.now();
   set_basis(find_basis(), routing::Flooding::News::kBad);
 }
 
 void TimeSource::on_step() {
-  is_checked_ = false;
+  is_checked_ = rests_on_few_ = false;
   is_hearsay_ = true;
   took_time_ = clock_.now();
   counted_round_.reset();

@@ -32,12 +32,17 @@ class TimeSource {
   void on_resume();
   // After any step of the clock.
   void on_step();
-  // After that, if the step was to the end of seconds that more than f attest. No liar has chosen that time.
+  // After that, if the step was from the host's time to the end of seconds that more than f attest. No liar has chosen
+  // that time.
   void on_proof() { is_hearsay_ = false; }
+  bool is_hearsay() const { return is_hearsay_; }
   // It has just gone to the hosts' time, and others may be about to.
   bool awaits_the_others() const { return clock_.now() < stepped_ + limits::kIslandPatience; }
 
  private:
+  enum class Witnesses : uint8_t { kNone, kFew, kEnough };
+
+  Witnesses find_witnesses() const;
   Clock::Basis find_basis() const;
   void set_basis(Clock::Basis basis, routing::Flooding::News news);
   void alarm_if_contradicted();
@@ -64,9 +69,11 @@ class TimeSource {
   Instant stepped_ = Instant::never();  // to the host's time
   Duration rest_{};                     // after that, before it asks for another such step
   bool has_alarmed_ = false;
-  bool is_hearsay_ = false;          // the time was taken from others
-  bool is_checked_ = false;          // by the operator, or by seals before a restart. A step ends it
-  bool is_noted_unchecked_ = false;  // the disk says that nothing bears the host's clock out
+  bool is_hearsay_ = false;    // the time was taken from others
+  bool is_checked_ = false;    // by the operator, or by seals before a restart. A step ends it
+  bool rests_on_few_ = false;  // all that bear it out may be liars
+  std::string noted_doubt_;    // of the host's clock, on the disk
+  Ticker second_looks_{1s};
   Ticker searches_{200ms};
   std::optional<Instant> support_overdue_;
 };
