@@ -1,6 +1,6 @@
 # late-author: one key stopped all sealing
 
-**State:** partly fixed; the rest was not reached.
+**State:** partly fixed; the rest was tried and failed.
 **Known issue:** A seal is one router's word, and one that is marked `partial-` leaves out the records of a deferred source, which routing obeys. So equal seals of that kind do not show that routers agree on that source's verdicts: only `tally agree` does. A record that comes for sealed epochs logs `superseded`, with their range.
 
 **How it showed.** No epoch was sealed if a late author broke its session in the same instant, or visited 28 neighbours in turn.
@@ -17,6 +17,9 @@ Signed relays over f + 1 rounds (Dolev and Strong, 1983) were weighed, and not b
 **What is left.** Promise 4 is then checked only for the rest of the excluded set. The records that are left out are still flooded, stored and obeyed; when a source's budget is spent, some routers get them later than others.
 To seal them would need them in time, which the source decides: wherever the line is drawn, it can hand a record to one router just before it, and the next gets it just after.
 Only f + 1 rounds of signed relays get round that. Not to obey them would let f + 1 complaints, which a bad link is enough to draw, lift a correct router's verdicts. So the seal [says what it lacks](seal-accuses.md). `ASourceThatIsDeferred.*` is expected to fail.
+
+**Tried.** [A patch](late-author.patch) seals the whole set in every epoch for which no deferred source is late at that router. `ASourceThatIsDeferred.*` then holds.
+But a record is late at one router and in time at the next: in `ALateAuthorThatKeepsWithinItsSlots`, two correct routers sealed one epoch differently after 14 s. That breaks promise 4.
 
 **Test.** `ALateAuthorThat*`, `TwoKeys.*` and `TwoKeysOfWhichOneHasNoCorrectNeighbour.*`, which sealed no epoch; `ALateAuthorBesideTooFewCorrectRouters.*`; and `tests/core/complaints_test.cc`.
 `model/deferral.pml` tries every pair of ledgers for two authors, and fails without each of eight guards. It takes the timing from `model/epochs.pml` as given.

@@ -1,6 +1,6 @@
 # spent-liar: one message stopped the sealing for ten minutes after each boot
 
-**State:** partly fixed; the rest was not reached.
+**State:** partly fixed; the rest is impossible.
 **Known issue:** A compromised neighbour can keep a router from sealing for up to 30 s after each boot or step of its clock.
 
 **How it showed.** In a young mesh a liar told one neighbour that all epochs were spent. A correct router then sealed nothing to the end of the run. Each further return added ten minutes.
@@ -9,6 +9,10 @@
 
 **Fix.** More than 30 epochs take [proof](empty-disk-seals-twice.md). What a router takes from others, with proof or without, is kept apart from its own epochs and never attested, so nothing adds up. A proof falls with the pardon of a signer.
 A liar can still cost a router the 30 epochs after a boot or a step, since a survivor has no proof of its last seconds.
+
+**Why the rest stays.** Take a mesh that goes back before its last seconds are attested, and keeps one disk. A neighbour with an empty disk must skip those seconds on the survivor's word, or it seals them a second time, which breaks promise 4.
+A liar sends the same bytes to a router with the same disk and clock. So that router skips them too. Attesting more often would shorten the time, but never to nothing.
+[A patch](spent-liar.patch) takes the word only where the router's own disk or a proof shows a step back. The liar then stops nothing, and `AMeshThatGoesBackBeforeItsFirstProofAndKeepsOneDisk` seals 10 epochs twice.
 
 **Test.** `ALiarThatCallsAllEpochsSpent.StopsNoSealingForLong` and `Ledger.BelievesThatEpochsAreSpentOnlyForHalfAMinuteAfterTheLastOfSeveralReturns` were the expected failures. `ALiarThatReplaysTrueAttestations.StopsNoSealing` attacks the proof.
 The first now also compares with a run without the lie, and that check is expected to fail.

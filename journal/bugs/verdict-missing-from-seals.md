@@ -12,6 +12,9 @@ A first attempt at that left routers without a seal for over 20 s, as there were
 
 **Test.** `AnothersVerdictWithoutBlame.IsInEverySealWhile…`. `StopsNoSealByADateThatTheMeshHasNeverSeen` guards the other side. `IsInEverySealThoughNoneWasMadeAroundItsDate` failed before the second of those. `…AndTheRouterHasRebooted` failed until that was stored. `…AndTheRouterWasAway` shows what is left, and is expected to fail.
 
-**Second reader.** That test's check is unchanged and must now hold. The new expected failure has both of its old checks.
+**Tried.** [A patch](verdict-missing-from-seals.patch) calls a verdict late in those epochs if it had counted at once, so that a liar is deferred like any late author.
+The seal of the empty set went. But `StopsNoSealByADate…`, which gives the router the same inputs, lost 11 of its 60 seals. And the router complained of the correct author, so a `partial-` seal left the verdict out all the same.
+
+**Second reader.** The check of `IsInEverySealThoughNoneWasMadeAroundItsDate` is unchanged and must now hold. The expected failure has both of its old checks.
 
 **Cost.** After the clocks have gone back, up to 11 epochs go unsealed for each such verdict.

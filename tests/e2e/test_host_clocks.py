@@ -69,7 +69,8 @@ def test_a_verdicts_dates_move_with_the_mesh_also_under_an_open_page(
     mesh.await_blame("convicted:x", at=NAMES)
     began = time.time()
     command = [BIN / "tally", "web", "--port", "0", *mesh.sockets(*"abcd")]
-    with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True) as web, ExitStack() as end:
+    with ExitStack() as end:
+        web = end.enter_context(subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True))
         end.callback(web.kill)
         address = next(found[1] for said in web.stdout or [] if (found := re.search(r"http://([^/ ]+)", said)))
 

@@ -15,6 +15,12 @@ size_t epochs_in_dispute(const Outcome& outcome) {
   return std::ranges::count_if(sets, [](const auto& entry) { return entry.second.size() > 1; });
 }
 
+size_t epochs_sealed_at_two_times(const Outcome& outcome) {
+  std::map<Epoch, std::set<double>> times;
+  for (const auto& [t, event] : outcome.events("epoch")) times[event.epoch()].insert(t);
+  return std::ranges::count_if(times, [](auto& one) { return *one.second.rbegin() - *one.second.begin() > 1; });
+}
+
 // `tail` hangs on one link, so it has all but one attestation at second hand.
 scenario::Scenario triangle_with_a_tail(int duration_s, const std::string& events) {
   Sketch map;
@@ -37,10 +43,20 @@ TEST(AMeshThatGoesBackTwelveMinutesAndKeepsOneDisk, SealsNoEpochAgain) {
     {at_s: 730, clock_step: {routers: [a, b, c], by_ms: -720000}},
     {at_s: 730, crash: [a, b, c], for_s: 1, disk: empty},
     {at_s: 730, crash: [tail], for_s: 2.5})"));
-  std::map<Epoch, std::set<double>> times;
-  for (const auto& [t, event] : outcome.events("epoch")) times[event.epoch()].insert(t);
-  EXPECT_EQ(std::ranges::count_if(times, [](auto& one) { return *one.second.rbegin() - *one.second.begin() > 1; }), 0);
+  EXPECT_EQ(epochs_sealed_at_two_times(outcome), 0);
   EXPECT_GT(outcome.epochs_sealed_since(1460), 5);
+}
+
+// Nothing has been attested yet, so the others have only the survivor's word, which a liar could give too.
+TEST(AMeshThatGoesBackBeforeItsFirstProofAndKeepsOneDisk, SealsNoEpochAgain) {
+  scenario::Scenario scenario = triangle_with_a_tail(45, R"(
+    {at_s: 18, clock_step: {routers: [a, b, c, tail], by_ms: -17000}},
+    {at_s: 18, crash: [a, b, c], for_s: 1, disk: empty},
+    {at_s: 18, crash: [tail], for_s: 1})");
+  scenario.protocol.requires_ntp = false;
+  const Outcome outcome = play(scenario, kAgreement);
+  EXPECT_EQ(epochs_sealed_at_two_times(outcome), 0);
+  EXPECT_GT(outcome.epochs_sealed_since(40), 0);
 }
 
 // How often the routers, all together, sealed the epoch that they sealed most often.
