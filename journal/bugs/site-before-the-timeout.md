@@ -1,6 +1,6 @@
 # site-before-the-timeout: a site that has just been cut off speaks for the mesh
 
-**State:** partly fixed; the rest is impossible.
+**State:** partly fixed; the rest was tried and failed.
 **Known issue:** If the links of a site that is cut off take longer than usual to time out, or a liar on the only way out keeps them up, `tally` there can give an answer that lacks what the rest of the mesh has learned since, with status 0.
 
 **How it showed.** A second reader paused the one router that joined a site of three, or of five, to the rest, and gave an order in the rest. `tally show orders` in the site said "No order is in force" four times, with status 0.
@@ -14,6 +14,10 @@ Signatures of most of the mesh were weighed, and not built. Each has a route of 
 **Cost.** Such an answer takes 1.4 s with the default `dead_time_ms`, and 4.5 s with the longest. That is any answer from one socket in a mesh of 4f + 2 routers or more. A status has the new field `dead_time_ms`.
 
 **Why the rest stays.** A neighbour that has been slow gets up to four dead times, and one that lies can keep its link up for ever, while it passes nothing new. The site then hears just what it hears in a quiet mesh, and no wait tells the two apart.
-Fresh signatures from beyond would, but a liar that withholds those could then spoil every answer of a site that is not cut off. A longer wait would cover the slow neighbour only, at 2.5 s to 16 s for each answer.
+Fresh signatures from beyond would, but a liar that withholds those could then spoil every answer of a site that is not cut off.
 
-**Test.** `test_a_site_does_not_speak_for_the_mesh_before_its_links_time_out`, in `tests/e2e/test_whole_answers.py`. It froze the map for ever, and now does so for the time that a link takes. The old case is `test_nor_does_it_if_they_take_longer`, and is expected to fail.
+**Tried.** [A patch](site-before-the-timeout.patch) waits for the slowest neighbour that the settings allow: 2.5 s by default, and 16.5 s at most. By reading, that covers a slow neighbour, and no liar.
+`test_every_answer.py` passed with it at 72 routers, in 445 s against 203 s, on a crowded machine. It was left out for that cost.
+
+**Test.** With the joining router paused, `show orders` in the site gave status 0 in three runs of three before, and 3 in six of six after.
+`test_a_site_does_not_speak_for_the_mesh_before_its_links_time_out`, in `tests/e2e/test_whole_answers.py`. It froze the map for ever, and now does so for the time that a link takes. The old case is `test_nor_does_it_if_they_take_longer`, and is expected to fail.
