@@ -12,3 +12,5 @@ The egress's own metrics still go by its own settings, which is all that it know
 **Test.** `test_nor_to_one_within_which_the_ingress_has_another`. The case `as-another` of `test_what_an_egress_dropped_outlasts_its_disk` had expected that acme hears nothing of its drops under another name. Its egress now has acme too, with another prefix, so that the same counts are tested.
 
 **Cost.** A customer that is not named at an egress is told of more packets that may have been its own.
+
+**A second reader** checked that edit. The assertions are as before, and the new test has an egress that lacks acme.

@@ -11,3 +11,5 @@
 **Test.** `test_a_customers_series_are_there_before_its_first_loss_so_that_a_rate_shows_it` in [test_customer_counts.py](../../tests/e2e/test_customer_counts.py).
 
 **Cost.** Idle customers have series too. With over 255 customers, those that are configured first get their own, and no longer those that send first.
+
+**A second reader** saw that the new test had taken the mark by which `test_counts_outlast_a_loss_of_power` runs with both kinds of reboot, and put it back.

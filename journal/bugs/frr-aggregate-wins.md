@@ -10,4 +10,6 @@
 
 **Test.** `test_the_null_route_of_a_bgp_aggregate_loses` in [test_last_resorts.py](../../tests/e2e/test_last_resorts.py), with a real bgpd. OSPF's `area range` was not run.
 
-**Cost.** A black hole that BGP has learned for just a prefix of `routes` loses too, as in 0.2.0. One for a longer prefix wins. The thread that follows routes lists all such black holes anew whenever one comes or goes.
+**Cost.** A black hole that BGP has learned for just a prefix of `routes` loses too, as in 0.2.0. One for a longer prefix wins. The fix caused [black-hole-feed-burns-a-core](black-hole-feed-burns-a-core.md).
+
+**A second reader** checked the edit to `test_a_route_of_frr_to_the_same_prefix_wins_even_a_floating_one`: it only keeps FRR's folder alive.

@@ -16,7 +16,8 @@
 **Cost.** The router keeps its compiled rules in memory.
 
 **After a restart.** The table goes with the process. So the guard notes the flows that it refuses, and once a second asks the kernel whether a socket is connected to just that peer, and would send into the mesh. Such a flow counts as sent.
-`test_a_connection_goes_on_hearing_them_after_a_restart` fails without that, and the next test holds the guard shut. It costs up to 1,024 questions a second for each family. A flood of more refused flows than that can put it off.
+`test_a_connection_goes_on_hearing_them_after_a_restart` fails without that, and the next test holds the guard shut. It costs up to 1,024 questions a second for each family. It notes that many flows, each for 10 s, so a flood of over 100 new refused flows a second can put it off for as long as it lasts.
+A second reader saw that at up to 4,000 a second. Forwarding lost nothing, and none of the flood got through eight changes of the rules.
 
 **What is left.** That second, and flows whose socket does not show their way. TCP keepalives end the silence. `test_a_flow_that_the_hosts_firewall_marks_is_heard_after_a_restart` is expected to fail.
 To have systemd hold the table's socket, as it holds the TUN device, was not tried.

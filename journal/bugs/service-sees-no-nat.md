@@ -11,3 +11,5 @@
 **Test.** [test_tables_fail_over.py](../../tests/e2e/test_tables_fail_over.py) now hides that folder from its router, so `test_so_it_is_when_all_sources_are_translated_to_one` fails before.
 
 **Cost.** It needs the kernel's module `nf_conntrack_netlink`, which the question loads.
+
+**A second reader** checked the fixture's edit: it only takes something from the router.

@@ -12,6 +12,7 @@ uint8_t HostRoutes::length_for(const wire::Prefix& prefix) {
     if (!route) return 0;
     if (route->prefix.length <= prefix.length) {
       if (OwnRoutes::is_own(route->metric) || route->prefix.length == 0) return 0;
+      weighed_.insert(route->prefix);
       return route->prefix.length - is_last_resort(*route);
     }
     address = last_address_in(wire::Prefix::covering(address, route->prefix.length));

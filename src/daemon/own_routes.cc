@@ -71,19 +71,42 @@ void OwnRoutes::on_news() {
   news_.notify_one();
 }
 
-void OwnRoutes::set_last_resorts(LastResorts last_resorts) {
-  {
-    const std::lock_guard lock(news_mutex_);
-    last_resorts_ = std::move(last_resorts);
+void OwnRoutes::add_last_resorts(const LastResorts& news) {
+  const std::lock_guard lock(news_mutex_);
+  if (!unread_last_resorts_) unread_last_resorts_.emplace();
+  unread_last_resorts_->add(news);
+  news_.notify_one();
+}
+
+// Whether the last look would have gone otherwise.
+bool OwnRoutes::read_last_resorts() {
+  std::unique_lock lock(news_mutex_);
+  std::optional<LastResorts> news = std::exchange(unread_last_resorts_, std::nullopt);
+  lock.unlock();
+  if (!news) return false;
+  if (!last_resorts_) {
+    last_resorts_ = std::move(news);
+    return true;
   }
-  on_news();
+  last_resorts_->add(*news);
+  return news->has_any_of(held_) || news->has_any_of(weighed_);
+}
+
+void OwnRoutes::await_news(const std::stop_token& stop, Duration pause) {
+  const auto end = std::chrono::steady_clock::now() + pause;
+  while (std::chrono::steady_clock::now() < end) {
+    std::unique_lock lock(news_mutex_);
+    if (!news_.wait_until(lock, stop, end, [this] { return has_news_ || unread_last_resorts_; }) || has_news_) return;
+    lock.unlock();
+    const std::lock_guard looking(mutex_);
+    if (read_last_resorts()) return;
+  }
 }
 
 void OwnRoutes::follow(const std::stop_token& stop) {
   for (Duration work{};;) {
+    await_news(stop, std::clamp(kPausePerWork * work, kShortestPause, kLongestPause));
     std::unique_lock lock(news_mutex_);
-    news_.wait_for(lock, stop, std::clamp(kPausePerWork * work, kShortestPause, kLongestPause),
-                   [this] { return has_news_; });
     news_.wait_for(lock, stop, std::clamp(work, kBurstOfNews, kShortestPause), [] { return false; });
     if (is_device_back_.exchange(false)) {
       lock.unlock();
@@ -136,7 +159,10 @@ std::string OwnRoutes::look(bool is_trial) {
   std::string refusal;
   absl::flat_hash_set<wire::Prefix> held;
   absl::flat_hash_set<wire::Prefix> refused;
-  for (const PlainRoute& route : wanted_routes(addresses, known_last_resorts(own))) {
+  read_last_resorts();
+  const std::vector<PlainRoute> wanted =
+      last_resorts_ ? wanted_routes(addresses, *last_resorts_) : wanted_routes(addresses, LastResorts::shown_by(own));
+  for (const PlainRoute& route : wanted) {
     const auto there = found.extract({route.prefix, route.metric});
     const bool is_main = route.metric == kMetric;
     if (!there && is_main && held_.contains(route.prefix)) has_lost_ = true;
@@ -169,14 +195,16 @@ void OwnRoutes::mend_addresses(const std::vector<AssignedAddress>& addresses) co
   if (!has_placeholder) add_address(device_, Tun::kPlaceholderAddress, "give " + device_name(device_) + " an address");
 }
 
-OwnRoutes::Prefixes OwnRoutes::wanted_prefixes(const LastResorts& last_resorts) const {
+OwnRoutes::Prefixes OwnRoutes::wanted_prefixes(const LastResorts& last_resorts) {
   Prefixes whole = terms_.routes;
   if (terms_.learns) std::ranges::copy(routes_into_mesh(others_, terms_.certified), std::back_inserter(whole));
   if (!terms_.splits) return whole;
   Prefixes kept_out = terms_.certified;
   std::ranges::copy(terms_.neighbors, std::back_inserter(kept_out));
   HostRoutes host(last_resorts);
-  return route_around(whole, kept_out, std::bind_front(&HostRoutes::length_for, &host));
+  Prefixes parts = route_around(whole, kept_out, std::bind_front(&HostRoutes::length_for, &host));
+  weighed_ = host.weighed();
+  return parts;
 }
 
 std::vector<PlainRoute> OwnRoutes::read_own_routes() const {
@@ -185,14 +213,9 @@ std::vector<PlainRoute> OwnRoutes::read_own_routes() const {
   return routes;
 }
 
-LastResorts OwnRoutes::known_last_resorts(std::span<const PlainRoute> own) {
-  const std::lock_guard lock(news_mutex_);
-  return last_resorts_ ? *last_resorts_ : LastResorts::shown_by(own);
-}
-
 // No metric beats a null route of FRR's without making FRR withdraw it, and so hide it. The prefix's halves do.
 std::vector<PlainRoute> OwnRoutes::wanted_routes(const std::vector<AssignedAddress>& addresses,
-                                                 const LastResorts& last_resorts) const {
+                                                 const LastResorts& last_resorts) {
   const MeshSources sources = sources_into_mesh(addresses, device_, terms_.certified, others_);
   std::vector<PlainRoute> routes;
   absl::flat_hash_set<wire::Prefix> seen;

@@ -39,7 +39,7 @@ class OwnRoutes {
   // These never wait.
   void on_news();
   void on_device_back() { is_device_back_ = true; }
-  void set_last_resorts(LastResorts last_resorts);
+  void add_last_resorts(const LastResorts& news);
   // Whether a route has gone since the last call. Other programs' routes may have gone with it, as silently.
   bool take_loss() { return has_lost_.exchange(false); }
 
@@ -55,23 +55,25 @@ class OwnRoutes {
   };
 
   void follow(const std::stop_token& stop);
+  void await_news(const std::stop_token& stop, Duration pause);
+  bool read_last_resorts();
   void withdraw();
   void look_and_report();
   std::string look(bool is_trial);
-  Prefixes wanted_prefixes(const LastResorts& last_resorts) const;
-  std::vector<PlainRoute> wanted_routes(const std::vector<AssignedAddress>& addresses,
-                                        const LastResorts& last_resorts) const;
-  LastResorts known_last_resorts(std::span<const PlainRoute> own);
+  Prefixes wanted_prefixes(const LastResorts& last_resorts);
+  std::vector<PlainRoute> wanted_routes(const std::vector<AssignedAddress>& addresses, const LastResorts& last_resorts);
   std::vector<PlainRoute> read_own_routes() const;
   void mend_addresses(const std::vector<AssignedAddress>& addresses) const;
 
   unsigned device_;
   Alarm alarm_;
-  std::mutex mutex_;  // for these six, and held through a look
+  std::mutex mutex_;  // for these eight, and held through a look
   Terms terms_;
   Prefixes others_;
   absl::flat_hash_set<wire::Prefix> held_;  // by the kernel after the last look
   absl::flat_hash_set<wire::Prefix> refused_;
+  absl::flat_hash_set<wire::Prefix> weighed_;  // the host's routes by which that look split aggregates
+  std::optional<LastResorts> last_resorts_;
   bool is_first_look_ = true;
   std::string last_refusal_;
   std::atomic<bool> has_lost_ = false;
@@ -79,7 +81,7 @@ class OwnRoutes {
   std::mutex news_mutex_;  // for these three
   std::condition_variable_any news_;
   bool has_news_ = false;
-  std::optional<LastResorts> last_resorts_;
+  std::optional<LastResorts> unread_last_resorts_;
   std::jthread thread_;
 };
 

@@ -39,7 +39,6 @@ def send_and_await_the_write(mesh: Mesh, packets: int) -> None:
     eventually(lambda: records(mesh["a"]) > before, "the counts to be written")
 
 
-@pytest.mark.usefixtures("either_reboot")
 def test_a_customers_series_are_there_before_its_first_loss_so_that_a_rate_shows_it(pair: Mesh) -> None:
     pair.start()
     a = pair["a"]
@@ -51,6 +50,7 @@ def test_a_customers_series_are_there_before_its_first_loss_so_that_a_rate_shows
     assert metrics(a).get(lost("later")) == 0
 
 
+@pytest.mark.usefixtures("either_reboot")
 def test_counts_outlast_a_loss_of_power(pair):
     a, _ = pair
     mount = f"mount -o loop,commit=600 {pair.folder}/image {a.state}"
