@@ -56,7 +56,7 @@ Shares overfill(size_t buffer, double rate = 1) {
       round_trip = now - waiting.front().last;
       waiting.pop_front();
       arrived += ms >= kSettled;
-      tell({.arrived = 1, .arrived_bytes = kBytes, .round_trip = round_trip});
+      tell({.arrived = 1, .arrived_bytes = kBytes, .largest_arrived = kBytes, .round_trip = round_trip});
     }
   }
   return {lost / (lost + arrived), arrived / rate / (kEnd - kSettled), round_trip};
@@ -66,6 +66,7 @@ Shares overfill(size_t buffer, double rate = 1) {
 Progress arrival_after(Duration round_trip) {
   return {.arrived = 1,
           .arrived_bytes = kBytes,
+          .largest_arrived = kBytes,
           .round_trip = round_trip,
           .waiting_bytes = (round_trip + limits::kReceiptDelay) / 1ms * kBytes};
 }
@@ -118,6 +119,36 @@ TEST(Pace, RisesOnACalmCertifiedWireThoughNothingWaitsForIt) {
     for (int ms = 0; ms < 2000; ++ms) pace.on_receipt(Instant(1h) + ms * 1ms, arrival_after(2ms));
     EXPECT_EQ(pace.bytes_per_second() > 2e7, is_certified);
   }
+}
+
+// For a second 300 kB arrive in datagrams of one size, and `repairs` times that is sent again, mostly in large ones.
+bool begins_amid_repairs(size_t arriving, size_t repairs, size_t smallest_repair, size_t pieces = 0) {
+  constexpr size_t kBytesPerTurn = 3000;
+  Pace pace(Instant(1h), 2ms);
+  for (int turn = 1; turn <= 100; ++turn) {
+    pace.on_repair(smallest_repair, /*is_first=*/false);
+    for (size_t sent = 0; sent < repairs * kBytesPerTurn; sent += 1500) pace.on_repair(1500, /*is_first=*/false);
+    const auto arrived = static_cast<int64_t>(kBytesPerTurn / arriving);
+    pace.on_receipt(Instant(1h) + turn * 10ms, {.arrived = arrived,
+                                                .arrived_bytes = kBytesPerTurn,
+                                                .largest_arrived = arriving,
+                                                .lost = 3 * arrived,
+                                                .round_trip = 2ms,
+                                                .received_bytes = kBytesPerTurn + pieces,
+                                                .received_in = 10ms});
+  }
+  return pace.bytes_per_second() > 0;
+}
+
+TEST(Pace, SetsNoLimitBehindAFilterOfLargeDatagrams) {
+  EXPECT_FALSE(begins_amid_repairs(750, 10, 1500)) << "all that is lost is larger than all that arrives";
+  EXPECT_FALSE(begins_amid_repairs(200, 1000, 200)) << "a small one is lost too, but only scraps arrive";
+}
+
+TEST(Pace, TakesNoPolicerForAFilter) {
+  EXPECT_TRUE(begins_amid_repairs(1500, 1000, 1500)) << "large ones arrive";
+  EXPECT_TRUE(begins_amid_repairs(200, 10, 200)) << "small ones are lost, and the repairs are not so many";
+  EXPECT_TRUE(begins_amid_repairs(200, 1000, 1500, 12'000)) << "pieces of trains arrive";
 }
 
 TEST(Pace, FindsTheRateOfAWireThatNeverDrops) {

@@ -157,6 +157,27 @@ TEST(AWireWithoutACertifiedCapacity, CarriesEverythingSoonAfterAPolicerHasGone) 
   known_bug("pace-outlasts-a-fault", [&] { EXPECT_LT(loss_between(outcome, 43, 58), 0.001); });
 }
 
+// The small packets that pass are over 1 Mbit/s, and all else is repaired in vain, as on a full wire.
+TEST(AWireWithoutACertifiedCapacity, CarriesEverythingSoonAfterAFilterOfLargeDatagramsHasGone) {
+  for (const auto& [pps, small] : {std::pair(5000, 100), {1000, 700}}) {
+    Sketch map;
+    map.line({"a", "p", "q", "y"}, "cost: 1, delay_ms: 5");
+    const scenario::Scenario scenario = map.scenario(1, fmt::format(R"(
+duration_s: 22
+protocol: {{k: 1, max_compromised: 1}}
+network: {{datagram_bytes: 1472}}
+traffic: {{pps_per_router: 0, streams: [{{name: large, from: a, to: y, pps: {}, size: 1300}},
+                                       {{name: small, from: a, to: y, pps: 300, size: {}}}]}})",
+                                                                    pps, small));
+    std::optional<sim::Simulation> run;
+    const auto filter = [&](RouterId from, RouterId to, Bytes datagram) {
+      return !run || from != map["p"] || to != map["q"] || run->now() < 8s || run->now() > 14s || datagram.size() < 900;
+    };
+    run.emplace(scenario, sim::Options{.on_datagram = filter});
+    EXPECT_LT(loss_between(Outcome(run->finish()), 17, 21), 0.001) << small;
+  }
+}
+
 TEST(ACertifiedWire, CarriesEverythingSoonAfterAPolicerHasGone) {
   const Outcome outcome = behind_a_policer(600, 15e3, "delay_ms: 2, capacity_mbps: 50", /*until=*/40s);
   EXPECT_LT(loss_between(outcome, 43, 58), 0.001);

@@ -10,6 +10,7 @@ namespace tallymesh::link {
 struct Progress {
   int64_t arrived = 0;  // datagrams
   size_t arrived_bytes = 0;
+  size_t largest_arrived = 0;
   int64_t lost = 0;                       // less those that turn out to have been overtaken
   Duration round_trip = Duration::max();  // the shortest that was measured
   size_t received_bytes = 0;              // on the wire, of use or not. Only a receipt with gaps tells that,
@@ -24,15 +25,13 @@ struct Round : Progress {
   // Bytes a second. Amid loss, much of that is repeats, and pieces of trains that stay incomplete.
   double carried() const;
   // Only small datagrams arrive, and hardly anything of the repairs. That is a filter, which no lower rate would help.
-  bool has_only_scraps() const {
-    const size_t bytes = std::max(received_bytes, arrived_bytes);
-    return static_cast<int64_t>(bytes) < 512 * arrived && repair_bytes > 100 * bytes;
-  }
+  bool has_only_scraps() const;
   // More than a sound wire's burst.
   bool is_losing() const { return lost >= std::max<int64_t>(5, arrived / 9); }
 
   Duration length{};
   size_t repair_bytes = 0;
+  size_t smallest_repair = SIZE_MAX;
   int64_t first_repairs = 0;  // as `lost`, but later, and so never for a datagram that was only overtaken
 };
 

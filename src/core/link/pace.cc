@@ -37,6 +37,12 @@ void Pace::on_receipt(Instant now, const Progress& progress, bool may_begin) {
   skip_round(now);
 }
 
+void Pace::on_repair(size_t bytes, bool is_first) {
+  round_.repair_bytes += bytes;
+  round_.smallest_repair = std::min(round_.smallest_repair, bytes);
+  round_.first_repairs += is_first;
+}
+
 void Pace::on_told(Instant now, double bytes_per_second) {
   carried_ = bytes_per_second;
   set_rate(now, bytes_per_second);

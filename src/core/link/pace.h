@@ -21,7 +21,7 @@ class Pace {
   void set_certified(bool is_certified) { is_certified_ = is_certified; }
   void on_receipt(Instant now, const Progress& progress, bool may_begin = true);
   // Of a datagram that a receipt has reported missing.
-  void on_repair(size_t bytes, bool is_first) { round_.repair_bytes += bytes, round_.first_repairs += is_first; }
+  void on_repair(size_t bytes, bool is_first);
   // A router that is short of CPU looks like a full wire, so nothing is learned meanwhile.
   void skip_round(Instant now);
   // The neighbour can take no more than that.

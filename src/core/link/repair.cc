@@ -56,7 +56,9 @@ std::optional<Progress> Outbox::on_receipt(Instant now, const wire::Receipt& rec
     progress.lost += !has_arrived && number >= first_new;
     progress.lost -= has_arrived && number < first_new && flight(number).tries == 1;
     progress.arrived += has_arrived;
-    if (has_arrived) progress.arrived_bytes += flight(number).parcel.wire_bytes();
+    const size_t bytes = has_arrived ? flight(number).parcel.wire_bytes() : 0;
+    progress.arrived_bytes += bytes;
+    progress.largest_arrived = std::max(progress.largest_arrived, bytes);
     return has_arrived;
   });
   for (uint64_t number = floor_; number < covered; ++number) settle(number);
