@@ -13,7 +13,7 @@ Each kept packet remembers the way by which it last left. When buckets leave a w
 
 | the way | since |
 |---|---|
-| has had a notice | 20 ms before the first stranded packet, or before its flight time if that is longer |
+| has had a notice | 20 ms before the first stranded packet, or before its flight time if that is longer. If a transit router lies beyond the silent one, at least [a flight time before that packet](bugs/deaths-in-a-row.md) |
 | has failed, with no notice yet | two dead times and a round trip ago, as the flood may outrun the notice |
 | is sound | its flight time and 20 ms ago. A backup gets a queue's time more, for its own resends |
 

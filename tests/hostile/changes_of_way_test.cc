@@ -94,10 +94,13 @@ TEST(ARouterThatDiesFarFromTheIngress, CostsNoPacket) {
 }
 
 TEST(RoutersOfOneRouteThatDieTogether, CostNoPacket) {
-  Sketch map;
-  map.line({"a", "b", "c", "d", "e", "z"}, "cost: 1, delay_ms: 30").line({"a", "r", "z"}, "cost: 10, delay_ms: 3");
-  const testing::AssertionResult result = is_unharmed(map, 5, "{at_s: 6, crash: [b, c, d, e]}");
-  known_bug("deaths-in-a-row", [&] { EXPECT_TRUE(result); });
+  for (const int delay_ms : {15, 30, 60}) {
+    Sketch map;
+    map.line({"a", "b", "c", "d", "e", "z"}, fmt::format("cost: 1, delay_ms: {}", delay_ms));
+    map.line({"a", "r", "z"}, "cost: 10, delay_ms: 3");
+    for (const std::string dead : {"b, c, d, e", "b, e", "c, d, e"})
+      EXPECT_TRUE(is_unharmed(map, 5, "{at_s: 6, crash: [" + dead + "]}")) << dead << ", " << delay_ms << " ms";
+  }
 }
 
 TEST(ADrain, ReordersNoFlowAsItBeginsOrEnds) {

@@ -68,8 +68,12 @@ void FastReroute::on_notice(const wire::Notice& notice) {
   if (now < own->until) return;
   if (now >= own->stranded_until) {
     const Duration waited = wire::between(notice.stranded, wire::stamp_time(clock_.packet_time()));
-    // A quick backup would also overtake those that have passed the silent router, and are still on their way.
-    own->stranded_since = now - std::max(waited, tallies_.flight_time(route)) - kReceiptedTail;
+    const Duration flight = tallies_.flight_time(route);
+    // A quick backup would also overtake those that have passed the silent router, and are still on their way. And
+    // routers beyond it may have died with it, and with those that were on their way then.
+    const bool has_transit_beyond = notice.position + size_t{3} < route.size();
+    own->stranded_since =
+        now - std::max(std::max(waited, flight) + kReceiptedTail, has_transit_beyond ? waited + flight : 0s);
   }
   own->stranded_until = now + hold_;
   own->hop = hop;
