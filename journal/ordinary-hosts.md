@@ -33,8 +33,7 @@ With syncs of 0.8 s a checkpoint passed the 2 s that a commit was given, and the
 Otherwise each sync gets them. SQLite says nothing between its syncs, so a thin VFS counts them. To move the checkpoint out of the commit would not do: the next commit starts the log afresh, with two syncs.
 With syncs of 0.5 to 1.2 s for three minutes, four meshes lost none of 18,800 packets each. The tester had seen outages of up to 6.4 s.
 
-A full disk at an edge still cuts off its customers. Row 37 of the promises says that a full disk takes the links down, and by promise 3 such a router can relay no verdict.
-It could stay until a verdict needs room, if the pulse reused the log's pages. That would pass the row's check, which has a verdict, but not its words. It was not built.
+By promise 3 a router with a full disk can relay no verdict. It [stays until one needs room](bugs/full-disk-cuts-customers.md).
 
 ## A way that loses large datagrams
 

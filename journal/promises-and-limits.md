@@ -81,7 +81,7 @@ The stronger promise stands. A caveat is a limit only with a reason why no progr
 | L13 | A lost datagram; shared queues; the cost of routes; threads | Costs, which break no promise |  |  |
 | L14 | Moved and split flows | Bug | [harrowgate-after-convictions](bugs/harrowgate-after-convictions.md) | [reroute-reorders](bugs/reroute-reorders.md) |
 | L15 | 3 s to cross; small partitions | Bug | [slower-than-delta](bugs/slower-than-delta.md), [late-author](bugs/late-author.md) |  |
-| L16 | Rebooted meshes; empty, full and hanging disks; snapshots | Bug | [waits-for-the-operator](bugs/waits-for-the-operator.md), [empty-pair-votes](bugs/empty-pair-votes.md), [full-disk-cuts-customers](bugs/full-disk-cuts-customers.md), [old-pair-votes](bugs/old-pair-votes.md) |  |
+| L16 | Rebooted meshes; empty, full and hanging disks; snapshots | Bug | [full-disk-cuts-customers](bugs/full-disk-cuts-customers.md), [waits-for-the-operator](bugs/waits-for-the-operator.md), [empty-pair-votes](bugs/empty-pair-votes.md), [old-pair-votes](bugs/old-pair-votes.md) |  |
 | L17 | A lower `f` | Limit: a router that is away may have the higher one |  | [mixed-f](bugs/mixed-f.md) |
 | L18 | The mesh's time | Limit: routers have no source of time but their hosts | [few-know-the-time](bugs/few-know-the-time.md), [clock-lure](bugs/clock-lure.md) |  |
 | L19 | Seconds are not sealed again | That is promise 4 | [verdict-missing-from-seals](bugs/verdict-missing-from-seals.md) |  |

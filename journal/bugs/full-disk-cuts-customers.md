@@ -1,10 +1,22 @@
-# full-disk-cuts-customers: a full disk at an edge cuts off its customers
+# full-disk-cuts-customers: a full disk at an edge cut off its customers
 
-**State:** not reached.
-**Known issue:** A router whose disk is full takes its links down, so its customers are cut off even while no verdict needs room.
+**State:** partly fixed; the rest was tried and failed.
+**Known issue:** A link that goes down while a router's disk is full stays down until there is room, which can cut off that router's customers.
 
-**How it showed.** [The journal](../ordinary-hosts.md#disks) admitted it. In the simulator an ingress's disk was full for 25 s, and its stream lost 93% in that time. There was no verdict.
+**How it showed.** [The journal](../ordinary-hosts.md#disks) admitted it, and a second reader of the promises listed it. In the simulator an ingress's disk was full for 25 s, and its stream lost 93% in that time. There was no verdict.
 
-**Cause.** A router that cannot store a verdict may relay none, and it leaves the mesh as soon as a write fails. Row 37 of the promises says that it does, so a fix must change that row.
+**Cause.** A router that cannot store a verdict may relay none, so it left the mesh as soon as any write failed. But the write that fails first is nearly always the pulse, which only its own seals need.
 
-**Test.** `AnEdgeWithAFullDisk.CarriesItsCustomersWhileNoVerdictNeedsRoom` is expected to fail.
+**Fix.** Such a router raises its alarm, says `failed`, seals nothing, and goes on forwarding. It leaves once something waits for the disk that it must obey or relay: a record, an admission of congestion, an order, or a note that a restart must not forget.
+Entries are of that kind unless they are written by `Ledger::store_at_leisure`.
+Row 37 of the promises says that a full disk takes the links down. That now holds only from the first verdict on, and its check follows.
+
+**Tried.** A new link waits until all that the router has written is on the disk. With [a patch of one line](full-disk-cuts-customers.patch) it waits only for what is urgent, and comes back after a cut, a pause or a restart.
+But then the pinned scenario `seed-9000016` takes another course, and [a stream starves](starving-streams.md) 80 s after the disk has room again. On 24 other seeds it failed neither with such a change nor without, so that is probably chance.
+
+**Wrong guess.** The note that a queue has overflowed shares a book with the admissions. So at first a reboot, which sets that note, still cut the customers off.
+
+**Test.** `AnEdgeWithAFullDisk`, in [full_disk_test.cc](../../tests/hostile/full_disk_test.cc). Its first case was an expected failure, and `CarriesThemAgainAfterAnotherFault` is one.
+
+**Cost.** A router that is restarted before its disk works again has lost what it would have noted since: harm, the progress of probations, an overflow, and a drain that was never confirmed.
+Any verdict in the mesh, even `congested`, still takes its links down.

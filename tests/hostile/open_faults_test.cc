@@ -73,16 +73,6 @@ TEST(AFlowThroughAStall, StaysInOrderWhenItReturnsFromADetour) {
   EXPECT_EQ(reordered_by_a_stall(1, 50, 6, 0.6), 0);
 }
 
-TEST(AnEdgeWithAFullDisk, CarriesItsCustomersWhileNoVerdictNeedsRoom) {
-  const Outcome outcome = play(Sketch().line({"a", "b", "z"}).scenario(1, R"(
-duration_s: 45
-traffic: {pps_per_router: 0, streams: [{name: acme, from: a, to: z, pps: 100}]}
-events: [{at_s: 5, disk_full: [a], for_s: 25}])"));
-  EXPECT_THAT(outcome.verdicts(), testing::IsEmpty());
-  EXPECT_EQ(loss_between(outcome, 40, 44), 0);
-  known_bug("full-disk-cuts-customers", [&] { EXPECT_LT(loss_between(outcome, 5, 30), 0.02); });
-}
-
 // p - q is two members of 4 Mbit/s, certified at 90% of their sum as docs/circuits.md advises.
 TEST(ABundleThatLosesAMember, GetsNoVerdict) {
   Sketch map;

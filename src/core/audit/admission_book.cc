@@ -37,14 +37,18 @@ std::string AdmissionBook::signed_entry(pb::KeptAdmissions kept) {
   return wire::sign(kept, context_.self.key).SerializeAsString();
 }
 
-void AdmissionBook::append(pb::KeptAdmissions changes) {
-  note_appended(fmt::format("{}/{:016x}", kBookKey, serial_ + 1), changes);
-  context_.ledger.store_aside(keys_.back(), signed_entry(std::move(changes)));
+void AdmissionBook::store(std::string_view key, const std::string& value, bool is_urgent) {
+  is_urgent ? context_.ledger.store_aside(key, value) : context_.ledger.store_at_leisure(key, value);
 }
 
-void AdmissionBook::rewrite(pb::KeptAdmissions all) {
-  context_.ledger.store_aside(kBookKey, all.ByteSizeLong() == 0 ? "" : signed_entry(std::move(all)));
-  for (const std::string& key : std::exchange(keys_, {})) context_.ledger.store_aside(key, "");
+void AdmissionBook::append(pb::KeptAdmissions changes, bool is_urgent) {
+  note_appended(fmt::format("{}/{:016x}", kBookKey, serial_ + 1), changes);
+  store(keys_.back(), signed_entry(std::move(changes)), is_urgent);
+}
+
+void AdmissionBook::rewrite(pb::KeptAdmissions all, bool is_urgent) {
+  store(kBookKey, all.ByteSizeLong() == 0 ? "" : signed_entry(std::move(all)), is_urgent);
+  for (const std::string& key : std::exchange(keys_, {})) store(key, "", is_urgent);
   appended_ = 0;
 }
 

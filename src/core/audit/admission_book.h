@@ -15,10 +15,11 @@ class AdmissionBook {
   // At boot: the entries to apply, in their order.
   std::vector<pb::KeptAdmissions> load(const std::map<std::string, std::string>& stored);
   bool is_worth_appending(size_t changes, size_t held) const { return appended_ + changes + kEntryCost < held; }
-  void append(pb::KeptAdmissions changes);
-  void rewrite(pb::KeptAdmissions all);
+  void append(pb::KeptAdmissions changes, bool is_urgent);
+  void rewrite(pb::KeptAdmissions all, bool is_urgent);
 
  private:
+  void store(std::string_view key, const std::string& value, bool is_urgent);
   static constexpr size_t kEntryCost = 8;  // in admissions: its signature must be checked at boot
 
   std::string signed_entry(pb::KeptAdmissions kept);

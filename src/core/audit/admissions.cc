@@ -306,8 +306,9 @@ void Admissions::write() {
     }
   }
   kept.set_has_overflowed(has_overflowed_);
-  appends ? book_.append(std::move(kept)) : book_.rewrite(std::move(kept));
-  writing_ = {context_.ledger.last_ticket(), std::exchange(unwritten_, {})};
+  const bool is_urgent = !unwritten_.empty();  // or only the note of overflow has changed
+  appends ? book_.append(std::move(kept), is_urgent) : book_.rewrite(std::move(kept), is_urgent);
+  writing_ = {context_.ledger.last_urgent_ticket(), std::exchange(unwritten_, {})};
   is_overflow_written_ = true;
 }
 

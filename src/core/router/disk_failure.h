@@ -1,4 +1,5 @@
-// A router that cannot write could not relay a verdict, so it must connect nobody. It advertises that it is leaving,
+// A router that cannot write seals nothing, but forwards as before while it lacks nothing. Once a verdict or an order
+// waits for the disk, it can neither obey nor relay that, and so must connect nobody. It advertises that it is leaving,
 // relays what is still on its way, and then keeps its links down until the disk works again.
 #pragma once
 
@@ -15,35 +16,47 @@ class DiskFailure {
 
   bool has_failed() const { return has_failed_; }
   bool is_leaving() const { return leave_at_.has_value(); }
-  bool has_left() const { return has_failed_ && !is_leaving(); }
+  bool has_left() const { return has_left_; }
 
   void on_failure(std::string_view why) {
     if (std::exchange(has_failed_, true)) return;
-    journal_.note("alarm", "cannot write the ledger (" + std::string(why) + "): all links are down until it can");
+    journal_.note("alarm", "cannot write the ledger (" + std::string(why) +
+                               "): it seals nothing, and takes its links down if a verdict needs room");
+    ledger_.set_can_store(false);
     ledger_.epochs().suspend();
-    if (!leave_at_) leave_at_ = clock_.now() + kTimeToLeave;
-    flooding_.set_leaving(true);
+    leave_if_it_must();
   }
 
   // After the ledger has heard of it.
   void on_stored() {
     if (!has_failed_ || !ledger_.is_stored(ledger_.last_ticket())) return;
-    has_failed_ = false;
+    has_failed_ = has_left_ = false;
+    ledger_.set_can_store(true);
+    readiness_.fall_behind();  // it may have lost links that it could not bring back
     journal_.note("caught_up", "its disk works again");
   }
 
   void poll() {
+    leave_if_it_must();
     if (!leave_at_ || clock_.now() < *leave_at_) return;
     for (const auto& link : links_.all()) link->close("this router cannot write its ledger");
     readiness_.fall_behind();
     readiness_.history().on_absence();
     leave_at_.reset();
+    has_left_ = has_failed_;
     flooding_.set_leaving(false);
     flooding_.poll();
   }
 
  private:
   static constexpr Duration kTimeToLeave = 300ms;  // for the news to reach the ingresses, and their packets to pass
+
+  void leave_if_it_must() {
+    if (!has_failed_ || has_left_ || is_leaving() || ledger_.is_stored(ledger_.last_urgent_ticket())) return;
+    journal_.note("alarm", "a verdict or an order waits for the disk: all links are down until that works again");
+    leave_at_ = clock_.now() + kTimeToLeave;
+    flooding_.set_leaving(true);
+  }
 
   const Clock& clock_;
   link::Links& links_;
@@ -52,6 +65,7 @@ class DiskFailure {
   Readiness& readiness_;
   Journal& journal_;
   bool has_failed_ = false;
+  bool has_left_ = false;
   std::optional<Instant> leave_at_;
 };
 

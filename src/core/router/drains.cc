@@ -90,7 +90,7 @@ void Drains::save() {
   kept.set_version(version_);
   kept.set_router(does_router_last_);
   for (const RouterId neighbor : neighbors_) kept.add_neighbors(number(neighbor));
-  ledger_.store_aside(kDrainsKey, kept.SerializeAsString());
+  ledger_.store_at_leisure(kDrainsKey, kept.SerializeAsString());
 }
 
 }  // namespace tallymesh

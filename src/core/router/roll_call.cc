@@ -53,7 +53,7 @@ void RollCall::answer() {
 bool RollCall::has_heard_enough() {
   const size_t answers = std::ranges::count_if(links_.all(), [&](const auto& link) {
     const Peer& peer = peers_[link->neighbor()];
-    return peer.answered == current_ && ledger_.is_stored(peer.ticket);
+    return peer.answered == current_ && ledger_.is_settled(peer.ticket);
   });
   if (answers == links_.all().size() || answers > ledger_.f()) return true;
   if (answers > 0 && !first_answer_) first_answer_ = clock_.now();

@@ -73,7 +73,7 @@ void TimeSource::note_if_unchecked(bool is_sealing) {
   const std::string_view doubt = is_unchecked ? kUnchecked : rests_on_few_ ? kOnlyVouched : "";
   if (doubt == noted_doubt_ || !ledger_.may_store_aside()) return;
   noted_doubt_ = doubt;
-  ledger_.store_aside(kUncheckedKey, noted_doubt_);
+  ledger_.store_at_leisure(kUncheckedKey, noted_doubt_);
 }
 
 bool TimeSource::may_speak_up() const {

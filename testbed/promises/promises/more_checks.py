@@ -93,7 +93,9 @@ def wrong_clocks_rejoin(r):
 def bad_disk_is_safe(r):
     for request in r.requests("disk failing"):
         failing, up = metric(request, "tallymesh_disk_failing"), metric(request, "tallymesh_link_up")
-        yield failing == [1] and not any(up), f"{request['routers'][0]} at {r.when(request['t'])}: disk_failing {failing}, links {up}"
+        began = min(fault["t"] for fault in r.during(request["t"], request["t"], ["disk_full", "disk_hangs"]))
+        needs_room = any(began < event["t"] < request["t"] - 3 for event in r.verdicts().values())
+        yield failing == [1] and not (needs_room and any(up)), f"{request['routers'][0]} at {r.when(request['t'])}: disk_failing {failing}, links {up}"
     for request in r.requests("disk mended"):
         yield metric(request, "tallymesh_disk_failing") == [0], f"{request['routers'][0]} did not recover"
     for fault in r.during(0, r.end, ["disk_full", "disk_hangs"]):
