@@ -1,7 +1,7 @@
 # loss-with-no-attacker: streams with a path are out for longer than the checks allow
 
-**State:** partly fixed; the rest was not reached.
-**Known issue:** With no attacker, a stream can be out for about 4 s after all routers restart at once, some with wrong clocks, and for 6 s when its own customer surges on full links.
+**State:** partly fixed; the rest was tried and failed.
+**Known issue:** With no attacker, a stream whose own customer surges on full, thin links can get well under its fair share for 6 s or more.
 
 **How it showed.** Two random runs broke promise 5. Each was cut down to the events that matter, and run on ten more seeds.
 
@@ -11,9 +11,14 @@
 | 2815193640 | One customer's three streams surge sixteenfold | 5 of 10 | It held, in one run |
 
 **Cause.** In the first, the routers that are ahead make an island, and a leaf with a right clock follows them. The island then gives way from its shore inward, one router in 0.9 s.
-The leaf came last, and waited 2 s more, as a synchronised router does in case the map is stale. The second is not traced, and may be [starving-streams](starving-streams.md).
+The leaf came last, and waited 2 s more, as a synchronised router does in case the map is stale.
+In the second the stream is never silent. On links of 227 kbit/s, half of which goes to headers, it gets 25 to 35% of its packets through, which is under two thirds of its share. That is [starving-streams](starving-streams.md).
 
-**Fix.** A step toward a router's own synchronised clock needs no such wait. On seed 1 the stream is back after 3.8 s, where it took 5.7. Of 60 seeds 43 still miss the 3 s, nearly all by under a second.
-What is left grows with the island's depth. To mend it, an island would have to step as one.
+**Fix.** A step toward a router's own synchronised clock needs no such wait. That left 43 of 60 seeds over the 3 s. Now a router also keeps its synchronised clock for its first 2 s, so the leaf never joins the island, and none of the 60 fails.
 
-**Test.** `ClockVote` has the wait. `AMeshWhoseRoutersAllRestart.CarriesItsStreamsThreeSecondsLater` and `ACustomerThatSurges.HasNoStreamThatIsOutForSeconds` are expected to fail. Each tries seeds until one fails, at most 60.
+**Tried.** To let an island give way with no patience just after a start failed on 54 of 60 seeds.
+The surge fails on 17 of 40 seeds. With [switches](loss-with-no-attacker.patch) that claim no victims, or send no test copies, it failed on 6 of 12 each. So neither is its cause.
+
+**Test.** `ClockVote` has the wait, and `AMeshWhoseRoutersAllRestart.CarriesItsStreamsThreeSecondsLater` holds on 60 seeds. `ACustomerThatSurges.HasNoStreamThatIsOutForSeconds` is expected to fail. It tries seeds until one fails, at most 60.
+
+**Cost.** A router whose host is synchronised to another time than the mesh's joins up to 2 s later.

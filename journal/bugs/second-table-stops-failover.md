@@ -14,6 +14,10 @@ Where that cannot be told, the packet keeps only the shared ones, as before. So 
 **Tried.** Rules on users. `meta skuid` gives the user who made the socket, and the rules go by its owner. After `fchown` the two differ, and 24 of 24 flows of the tenant came out at the other site.
 One map from a flow to its whole origin: nft 1.0.6 aborts on a key or a value of over 16 bytes, and `nft list ruleset` on a set with a key of five parts.
 
+nft 1.0.6 also refuses a map to `ct original proto-src`, so a translated source port is not noted. The kernel answers no question about other protocols than TCP, UDP and ICMP.
+
+**To try.** Pass ICMP's protocol with the question, and note the TOS of packets that are remarked after routing.
+
 **Test.** [test_tables_fail_over.py](../../tests/e2e/test_tables_fail_over.py), in both families: by source, device, mark, ports and TOS, either way round, through NAT, and for the host's own programs. Its last test, with a rule on users, is expected to fail.
 
 **Cost.** Only on a host whose tables overlap like this. There each packet into the mesh renews some twenty more notes in the kernel, and each of the overlapping ones costs six more questions. Neither was timed.
