@@ -1,7 +1,7 @@
 # lost-disk-ends-a-drain: what only one router stores is lost with its disk
 
 **State:** partly fixed; the rest was not reached.
-**Known issue:** A router that loses its disk loses its customers' counts and its record of who was hurt. It also loses a lasting drain, if it gets a new key, or if no neighbour that heard of the drain has run since without a restart.
+**Known issue:** A router that loses its disk loses its customers' counts and its record of who was hurt. It also loses a lasting drain that no neighbour has heard of. With a new key too, `f` + 1 neighbours must have heard of it, or all.
 
 **How it showed.** A second reader found it in the guide to recovery, as a limit. But the command had confirmed the drain, and a host whose disk is replaced is just the kind that has been drained. On real routers it came back undrained.
 
@@ -9,8 +9,14 @@
 
 **Fix.** A router's lasting drains have a version, and are in its advertisement. Each neighbour keeps the advertisement with the highest version, and hands it back in its inventory, before the link is up. The router takes it if it is later than its disk, so an older disk brings back no drain that was undone either. A liar can only replay an older one to a router that has lost its disk, and a correct neighbour's later one then replaces it.
 
-**Test.** `test_a_lasting_drain_outlasts_the_routers_disk`, and the test after it, in `test_lost_disk.py`.
+**Second fix.** Neighbours keep that advertisement on their disks. So an `--undo` is now always stored, or a neighbour that was off could bring the drain back.
+A new key cannot go by the old one's signature, as a liar may hold that key. It takes the drains that `f` + 1 neighbours hand back alike, or all of them, if it has found none of its own, and raises an alarm. No neighbour keeps what a key says after its pardon.
 
-**Cost.** About 10 bytes in each advertisement of a router that has ever kept a drain, and one advertisement in each inventory for it.
+**Test.** The tests of drains in `test_lost_disk.py`. `-k 'all_neighbours_restart or and_the_key'` fail without the second fix. The first was the expected failure, and now waits until the neighbours have heard.
 
-**What is left.** Neighbours keep that in memory, and only the key that signed it can check it. `test_a_lasting_drain_outlasts_the_disk_while_all_neighbours_restart` is expected to fail. Counts would need a copy elsewhere; Prometheus has one if it scrapes them.
+**Cost.** About 10 bytes in each advertisement of a router that has ever kept or undone a drain, and one advertisement in each inventory for it. Each neighbour writes once for each change, and at most once a second after four in a row.
+A drain that a thief gave with the old key outlasts the pardon, until it is undone.
+
+**What is left.** A drain that was given while no neighbour could hear is on one disk only. To refuse it would forbid draining a router before it is cabled. `test_a_lasting_drain_that_no_neighbour_has_heard_of_outlasts_the_disk` is expected to fail.
+A new key that gets the word of `f` neighbours or fewer receives the same bytes as if they had forged it. A new key on an older disk that holds drains keeps those.
+Counts would need a copy elsewhere; Prometheus has one if it scrapes them.

@@ -37,7 +37,7 @@ def test_a_lasting_drain_outlasts_the_routers_disk(line: Line) -> None:  # noqa:
     assert line.status("b")["drained"] and line.status("b")["drain_lasts"]
 
 
-def test_an_older_disk_brings_back_no_drain_that_was_undone_and_ends_none_of_a_link(line: Line) -> None:  # noqa: F811
+def put_back_a_disk_from_before_an_undo_and_a_links_drain(line: Line) -> None:  # noqa: F811
     line.bring_up("abc")
     tally("drain", "--keep", *line.sockets("b"))
     line.kill("b")
@@ -50,6 +50,10 @@ def test_an_older_disk_brings_back_no_drain_that_was_undone_and_ends_none_of_a_l
     line.switch_off("b")
     shutil.rmtree(line.folder / "b/state")
     shutil.move(line.folder / "backup", line.folder / "b/state")
+
+
+def test_an_older_disk_brings_back_no_drain_that_was_undone_and_ends_none_of_a_link(line: Line) -> None:  # noqa: F811
+    put_back_a_disk_from_before_an_undo_and_a_links_drain(line)
     line.start("b")
     line.await_seals("b")
     assert not line.status("b")["drain_lasts"]
@@ -74,18 +78,7 @@ def test_a_command_before_the_drains_are_back_changes_only_what_it_names(
 @pytest.mark.parametrize("words", [["--keep"], []])
 def test_a_drain_that_is_given_on_an_older_disk_is_not_ended_by_an_earlier_undo(
         line: Line, words: list[str]) -> None:  # noqa: F811
-    line.bring_up("abc")
-    tally("drain", "--keep", *line.sockets("b"))
-    line.kill("b")
-    shutil.copytree(line.folder / "b/state", line.folder / "backup")
-    line.start("b")
-    line.await_seals("b")
-    tally("drain", "--undo", *line.sockets("b"))
-    tally("drain", "--link", "c", *line.sockets("b"))
-    wait_until(lambda: [one for one in line.status("c")["neighbors"] if one["drained"]])
-    line.switch_off("b")
-    shutil.rmtree(line.folder / "b/state")
-    shutil.move(line.folder / "backup", line.folder / "b/state")
+    put_back_a_disk_from_before_an_undo_and_a_links_drain(line)
     start_and_drain_alone(line, *words)
     assert (line.status("b")["drained"], line.status("b")["drain_lasts"]) == (True, bool(words))
 
@@ -112,11 +105,84 @@ def test_a_link_that_lost_large_datagrams_does_not_come_back_as_drained(tmp_path
         assert a.status()["drain_lasts"] and not a.status()["neighbors"][0]["drained_here"]
 
 
+def drain_b(line: Line, heard_by: str) -> None:  # noqa: F811
+    tally("drain", "--keep", *line.sockets("b"))
+    for name in heard_by:
+        wait_until(lambda: [one for one in ask(line.socket(name), "status", full=True)["routers"] if one["drained"]])
+        tally("drain", "--undo", *line.sockets(name))  # which returns once all is on its disk
+
+
+def give_b_a_new_key_and_disk(line: Line) -> None:  # noqa: F811
+    line.switch_off("b")
+    shutil.rmtree(line.folder / "b/state")
+    tally("keygen", "--replace", "b", "--out", line.keys)
+    tally("pardon", "--file", line.keys / "pardons/b-2.pardon", "--keys", line.keys, "--despite-partition",
+          *line.sockets(*"ac"))
+    line.install("b")
+    wait_until(lambda: line.status("b")["links_up"] == 2, 60)
+
+
 def test_a_lasting_drain_outlasts_the_disk_while_all_neighbours_restart(line: Line) -> None:  # noqa: F811
     line.bring_up("abc")
-    tally("drain", "--keep", *line.sockets("b"))
+    drain_b(line, heard_by="ac")
     for name in "bac":
         line.kill(name)
+    shutil.rmtree(line.folder / "b/state")
+    for name in "acb":
+        line.start(name)
+    line.await_seals("b")
+    assert line.status("b")["drained"] and line.status("b")["drain_lasts"]
+
+
+def test_a_lasting_drain_outlasts_the_disk_and_the_key_until_it_is_undone(line: Line) -> None:  # noqa: F811
+    line.bring_up("abc")
+    drain_b(line, heard_by="ac")
+    give_b_a_new_key_and_disk(line)
+    assert line.status("b")["drain_lasts"]
+    assert "under its earlier key" in (line.folder / "b/events.jsonl").read_text()
+    tally("drain", "--undo", *line.sockets("b"))
+    line.install("b")
+    wait_until(lambda: line.status("b")["links_up"] == 2, 60)
+    assert not line.status("b")["drain_lasts"]
+
+
+def test_one_neighbour_with_the_word_of_a_dead_key_drains_no_router(line: Line) -> None:  # noqa: F811
+    line.bring_up("abc")
+    line.kill("c")
+    drain_b(line, heard_by="a")
+    for name in "ab":
+        line.kill(name)
+    for name in "ac":
+        line.start(name)
+    give_b_a_new_key_and_disk(line)
+    assert not line.status("b")["drain_lasts"]
+
+
+def test_a_neighbour_that_was_off_brings_back_no_drain_that_was_undone_meanwhile(line: Line) -> None:  # noqa: F811
+    line.bring_up("abc")
+    line.kill("c")
+    drain_b(line, heard_by="a")
+    for name in "ab":
+        line.kill(name)
+    shutil.rmtree(line.folder / "b/state")
+    for name in "cb":
+        line.start(name)
+    wait_until(lambda: line.status("b")["waits_for"] == ["a"])
+    tally("resume", *line.sockets("b"))
+    wait_until(lambda: line.status("b")["state"] == "running")
+    tally("drain", "--undo", *line.sockets("b"))
+    line.install("b")
+    line.start("a")
+    wait_until(lambda: line.status("b")["links_up"] == 2, 60)
+    assert not line.status("b")["drain_lasts"]
+
+
+def test_a_lasting_drain_that_no_neighbour_has_heard_of_outlasts_the_disk(line: Line) -> None:  # noqa: F811
+    line.bring_up("abc")
+    for name in "ac":
+        line.kill(name)
+    drain_b(line, heard_by="")
+    line.kill("b")
     shutil.rmtree(line.folder / "b/state")
     for name in "acb":
         line.start(name)

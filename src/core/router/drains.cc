@@ -1,6 +1,7 @@
 #include "router/drains.h"
 
 #include <fmt/format.h>
+#include <ranges>
 
 namespace tallymesh {
 namespace {
@@ -24,19 +25,32 @@ void Drains::load(const std::map<std::string, std::string>& stored) {
   if (owner_ == own_name()) take(kept);
 }
 
-void Drains::recall(const pb::Signed& advertisement) {
+void Drains::recall(RouterId from, const pb::Signed& advertisement) {
   const auto says = wire::peek<pb::Advertisement>(advertisement);
-  if (!says || says->drains_version() <= found_version_ || BootId{says->boot()} == self_.boot ||
-      !wire::open<pb::Advertisement>(advertisement, self_.certificate.key))
-    return;
+  if (!says || says->drains_version() <= found_version_ || BootId{says->boot()} == self_.boot) return;
   pb::KeptDrains kept;
   kept.set_version(says->drains_version());
   kept.set_router(says->drain_lasts());
   for (const uint32_t id : says->drained_links()) {
     if (std::cmp_less(kept.neighbors_size(), says->lasting_links())) kept.add_neighbors(id);
   }
+  if (!wire::open<pb::Advertisement>(advertisement, self_.certificate.key)) {
+    kept.clear_version();  // the earlier key's could outbid all that this one says
+    if (!is_confirmed(from, kept)) return;
+    journal_.note("alarm", "it keeps the lasting drains that it had under its earlier key: see `tally show status`");
+  }
   take(kept);
   given_router_ || !given_links_.empty() ? save_change() : save();
+}
+
+// A liar may hold the earlier key, so its signature shows nothing. But one of f + 1 neighbours is correct, and had
+// this while that key was alive. And if all of them lie, no path is left that they could not hurt anyway.
+bool Drains::is_confirmed(RouterId from, const pb::KeptDrains& kept) {
+  const std::string bytes = kept.SerializeAsString();
+  if (self_.certificate.generation == 1 || found_version_ > 0 || bytes.empty()) return false;
+  of_earlier_key_[from] = bytes;
+  const auto words = std::ranges::count(of_earlier_key_ | std::views::values, bytes);
+  return std::cmp_greater_equal(words, std::min(ledger_.f() + 1, links_.all().size()));
 }
 
 // What the operator has said since the start is later than that, whatever the clock says.
@@ -61,8 +75,8 @@ void Drains::set_router(bool is_drained, bool lasts) {
   flooding_.set_drained(is_given_a_drain_ = is_drained);
   if (is_drained && !lasts) return;
   given_router_ = is_drained;
-  const bool may_undo_a_lost_one = !is_drained && !links_.caught_up();
-  if (std::exchange(does_router_last_, is_drained) != is_drained || may_undo_a_lost_one) save_change();
+  // An undo is always kept: a neighbour that is off may hold a drain that this disk has lost.
+  if (!std::exchange(does_router_last_, is_drained) || !is_drained) save_change();
 }
 
 bool Drains::set_link(RouterId neighbor, bool is_drained) {

@@ -3,6 +3,7 @@
 // It belongs to one router of one mesh, and not to whoever is installed on that disk next.
 #pragma once
 
+#include "router/journal.h"
 #include "routing/flooding.h"
 #include "verdict/ledger.h"
 
@@ -11,13 +12,13 @@ namespace tallymesh {
 class Drains {
  public:
   Drains(const wire::Self& self, const Clock& clock, const link::Links& links, routing::Flooding& flooding,
-         verdict::Ledger& ledger)
-      : self_(self), clock_(clock), links_(links), flooding_(flooding), ledger_(ledger) {}
+         verdict::Ledger& ledger, Journal& journal)
+      : self_(self), clock_(clock), links_(links), flooding_(flooding), ledger_(ledger), journal_(journal) {}
 
   void load(const std::map<std::string, std::string>& stored);
   // An advertisement of this router's own, from a neighbour. It counts if it is later than the disk, except for
   // what the operator has changed since the start.
-  void recall(const pb::Signed& advertisement);
+  void recall(RouterId from, const pb::Signed& advertisement);
   // One that lasts goes on doing so until it is undone: a script that drains before a restart must not end it.
   void set_router(bool is_drained, bool lasts);
   // False if too many are drained already.
@@ -27,6 +28,7 @@ class Drains {
   static constexpr size_t kMostLinks = 32;  // they must fit into an advertisement
 
  private:
+  bool is_confirmed(RouterId from, const pb::KeptDrains& kept);
   void take(const pb::KeptDrains& kept);
   void save_change();
   void save();
@@ -38,10 +40,12 @@ class Drains {
   routing::Flooding& flooding_;
   verdict::Ledger& ledger_;
   std::string owner_;  // of the entry on the disk
+  Journal& journal_;
   bool does_router_last_ = false;
   std::set<RouterId> neighbors_;
-  uint64_t version_ = 0;        // 0 if nothing was ever kept
-  uint64_t found_version_ = 0;  // the latest from before this start, on the disk or at a neighbour
+  uint64_t version_ = 0;                            // 0 if nothing was ever kept
+  uint64_t found_version_ = 0;                      // the latest from before this start, on the disk or at a neighbour
+  std::map<RouterId, std::string> of_earlier_key_;  // the drains that each neighbour has handed back
 
   // The operator's commands since this start.
   bool is_given_a_drain_ = false;

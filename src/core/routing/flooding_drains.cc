@@ -1,4 +1,4 @@
-// The drains that a router advertises, and those that it keeps for its neighbours: see router/drains.h.
+// The drains that a router advertises: see router/drains.h.
 #include "routing/flooding.h"
 
 namespace tallymesh::routing {
@@ -15,12 +15,6 @@ void Flooding::set_drained_links(std::set<RouterId> neighbors) {
 void Flooding::set_kept_drains(uint64_t version, bool drain_lasts) {
   if (std::exchange(drains_version_, version) != version) readvertise(News::kBad);
   drain_lasts_ = drain_lasts;
-}
-
-void Flooding::keep_drains(RouterId neighbor, uint64_t version) {
-  const Node& node = topology_.node(neighbor);
-  const std::pair rank(node.certificate->generation, version);
-  if (auto& kept = neighbors_drains_[neighbor]; rank > kept.first) kept = {rank, node.advertisement};
 }
 
 }  // namespace tallymesh::routing

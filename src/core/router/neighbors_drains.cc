@@ -1,0 +1,47 @@
+#include "router/neighbors_drains.h"
+
+#include <fmt/format.h>
+
+namespace tallymesh {
+namespace {
+
+std::string key_of_drains(RouterId neighbor) {
+  return fmt::format("{}neighbors-drains/{}", verdict::Ledger::kAsideKeys, number(neighbor));
+}
+
+}  // namespace
+
+void NeighborsDrains::load(const std::map<std::string, std::string>& stored) {
+  for (const auto& link : links_.all()) {
+    const auto entry = stored.find(key_of_drains(link->neighbor()));
+    if (pb::NeighborsDrains says; entry != stored.end() && wire::parse(says, as_bytes(entry->second)))
+      kept_[link->neighbor()].says = std::move(says);
+  }
+}
+
+// Versions under two keys cannot be compared: whoever had the earlier one may have chosen the highest.
+void NeighborsDrains::keep(const wire::Certificate& neighbor, uint64_t version, const pb::Signed& advertisement) {
+  pb::NeighborsDrains& says = kept_[neighbor.id].says;
+  if (says.generation() == neighbor.generation && says.version() >= version) return;
+  says.set_generation(neighbor.generation);
+  says.set_version(version);
+  *says.mutable_advertisement() = advertisement;
+  unsaved_.insert(neighbor.id);
+  poll();
+}
+
+void NeighborsDrains::hand_back(RouterId neighbor, pb::Inventory& inventory) const {
+  if (const auto one = kept_.find(neighbor); one != kept_.end())
+    *inventory.mutable_your_drains() = one->second.says.advertisement();
+}
+
+void NeighborsDrains::poll() {
+  std::erase_if(unsaved_, [&](RouterId neighbor) {
+    Kept& one = kept_.at(neighbor);
+    if (!one.writes.take(clock_.now())) return false;
+    ledger_.store_aside(key_of_drains(neighbor), one.says.SerializeAsString());
+    return true;
+  });
+}
+
+}  // namespace tallymesh

@@ -1,0 +1,33 @@
+// The lasting drains that neighbours have advertised, which this router keeps on its disk for them: see drains.h.
+#pragma once
+
+#include "link/links.h"
+#include "verdict/ledger.h"
+
+namespace tallymesh {
+
+class NeighborsDrains {
+ public:
+  NeighborsDrains(const Clock& clock, const link::Links& links, verdict::Ledger& ledger)
+      : clock_(clock), links_(links), ledger_(ledger) {}
+
+  void load(const std::map<std::string, std::string>& stored);
+  // The caller has checked it, and that its key is alive.
+  void keep(const wire::Certificate& neighbor, uint64_t version, const pb::Signed& advertisement);
+  void hand_back(RouterId neighbor, pb::Inventory& inventory) const;
+  void poll();
+
+ private:
+  struct Kept {
+    pb::NeighborsDrains says;
+    Budget writes{1, 4};  // a liar can raise the version in every advertisement
+  };
+
+  const Clock& clock_;
+  const link::Links& links_;
+  verdict::Ledger& ledger_;
+  std::map<RouterId, Kept> kept_;
+  std::set<RouterId> unsaved_;
+};
+
+}  // namespace tallymesh
