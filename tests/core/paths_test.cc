@@ -64,6 +64,20 @@ TEST(Paths, TakeASegmentWithoutBlameAsALastResortAndABarredOneNever) {
   EXPECT_EQ(tree(line, of({0, 1, 2}), kBarred).route_to(RouterId{2}), Route());
 }
 
+TEST(Paths, TakeTheLongestRouteThoughEachOfItsRoutersAndLinksIsAvoided) {
+  Links line;
+  Avoid avoid;
+  for (uint16_t next = 1; next < wire::kMaxRoute; ++next) {
+    const uint16_t last = next - 1;
+    line.push_back({last, next, UINT16_MAX});
+    avoid.add(of({next}), kOrdered);
+    avoid.add(of({last, next}), kOrdered);
+  }
+  Counters counters;
+  const Tree found(mesh(line), RouterId{0}, avoid, counters);
+  EXPECT_EQ(found.route_to(RouterId{wire::kMaxRoute - 1}).size(), wire::kMaxRoute);
+}
+
 TEST(Paths, StayBarredHoweverManyBarsTheyCross) {
   Avoid avoid;
   Route route{RouterId{0}};
