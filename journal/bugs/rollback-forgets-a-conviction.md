@@ -10,7 +10,7 @@
 
 **Fix.** The guide keeps the state folders, and copies them only as a precaution.
 
-**Test.** None in the suite, which has no programs of 0.2.0. The tester's script has the old steps written in. Its control is the new steps, and keeps both the conviction and the order.
+**Test.** `test_upgrades.py -k way_back` checks the guide's step, and that a later conviction and order are whole in the one table that 0.2.0 reads. The suite has no programs of 0.2.0, so today's read it. The tester's script has the old steps written in. Its control is the new steps, and keeps both the conviction and the order.
 
 **Cost.** None. What 0.2.0 makes of later customers' counts was not tried.
 

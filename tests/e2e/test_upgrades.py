@@ -9,6 +9,7 @@ from pathlib import Path
 
 import pytest
 from labs import BIN, ROOT, rows, tally, wait_until
+from plain_mesh import ask
 from small_mesh import Signer, SmallMesh, forge
 
 NAMES = ["a", "b", "c", "d", "hub", "m", "x"]
@@ -101,6 +102,29 @@ def test_a_store_without_checksums_keeps_its_orders_drains_and_blame(tmp_path_fa
             assert old.logged("d", "alarm", "detail") == []
             old.kill("d")
             assert old.lasting_records("d") == before
+
+
+def test_the_guides_way_back_keeps_a_conviction_and_an_order_from_after_the_upgrade(
+        tmp_path_factory: pytest.TempPathFactory) -> None:
+    """The suite has no older programs. So each store is cut down to the one table that those read."""
+    assert "Keep the state folders as they are" in (ROOT / "docs/upgrading.md").read_text()
+    with contextlib.closing(OldMesh(tmp_path_factory.mktemp("m"), RELEASE)) as old:
+        old.upgrade()
+        old.plant("a")
+        old.await_blame(*BLAME, "convicted:a", at="b")
+        tally("avoid", "c", "--keys", old.keys, *old.sockets("b"))
+        for name in NAMES:
+            old.kill(name)
+        entries = old.lasting_records("b")
+        shutil.rmtree(old.folder / "b/state")
+        (old.folder / "b/state").mkdir()
+        with contextlib.closing(sqlite3.connect(old.folder / "b/state/store.db")) as store, store:
+            store.execute("CREATE TABLE entries (key BLOB PRIMARY KEY, value BLOB NOT NULL)")
+            store.executemany("INSERT INTO entries VALUES (?, ?)", entries.items())
+        old.start("b")
+        assert old.blamed("b") == {*BLAME, "convicted:a"}
+        orders = [forge.pb.Signed.FromString(bytes.fromhex(one)) for one in ask(old.socket("b"), "signed")["orders"]]
+        assert [order.SerializeToString() in entries.values() for order in orders] == [True]
 
 
 def test_old_evidence_files_are_valid_and_so_are_those_made_from_old_stores(old: OldMesh, tmp_path: Path) -> None:
