@@ -10,7 +10,7 @@
 
 **Test.** `test_one_rule.py -k larger_than_a_message`. It fails on the programs of a01601c2. `TheLargestConviction` draws and carries the extreme case.
 
-**Cost.** At that extreme a finding has 21 MiB, on the disk and as a file, and twice that in memory. A router that knows the certificates is sent none, except when a link comes up. A neighbour can have a router hold 132 true accusations for the length of a session.
+**Cost.** At that extreme a finding has 21 MiB, on the disk and as a file, and twice that in memory. A router that knows the certificates is sent none, except when a link comes up. A neighbour can have a router hold 561 true accusations for the length of a session.
 
 **Second reader.** On seven processes, a finding of 21 MiB at `f` = 32 reached the others and an empty disk, while a neighbour was killed. It was exported, and verified.
 One that needs far more than `f` + 1 accusations is [another bug](finding-too-large.md).

@@ -23,6 +23,24 @@ pb::Signed largest_certificate_of(uint8_t router, uint8_t next) {
   return wire::certify(terms, kOperator);
 }
 
+void expect_it_to_cross_a_link(Keeper& keeper) {
+  const Record& finding = keeper.ledger.records().at(keeper.ledger.excluded().all().begin()->second.key);
+  RecordPieces sender;
+  RecordPieces receiver;
+  Keeper neighbor;
+  neighbor.ledger.set_f(keeper.ledger.f());
+  for (pb::Control message = sender.begin(finding.message);; message = sender.next()) {
+    ASSERT_LT(message.ByteSizeLong(), limits::kLargestMessage);
+    if (!sender.has_next()) {
+      receiver.join(*message.mutable_record());
+      neighbor.keep(message.record());
+      break;
+    }
+    ASSERT_TRUE(receiver.add(message.record().piece()));
+  }
+  EXPECT_EQ(neighbor.ids(), keeper.ids());
+}
+
 TEST(TheLargestConviction, IsDrawnAndCrossesALink) {
   Keeper keeper;
   keeper.ledger.set_f(limits::kHighestF);
@@ -39,40 +57,38 @@ TEST(TheLargestConviction, IsDrawnAndCrossesALink) {
   }
   keeper.flush();
   ASSERT_THAT(keeper.ids(), testing::ElementsAre("convicted:r1"));
-
-  const Record& finding = keeper.ledger.records().at(keeper.ledger.excluded().all().begin()->second.key);
-  RecordPieces sender;
-  RecordPieces receiver;
-  Keeper neighbor;
-  neighbor.ledger.set_f(limits::kHighestF);
-  for (pb::Control message = sender.begin(finding.message);; message = sender.next()) {
-    ASSERT_LT(message.ByteSizeLong(), limits::kLargestMessage);
-    if (!sender.has_next()) {
-      receiver.join(*message.mutable_record());
-      neighbor.keep(message.record());
-      break;
-    }
-    ASSERT_TRUE(receiver.add(message.record().piece()));
-  }
-  EXPECT_EQ(neighbor.ids(), keeper.ids());
+  expect_it_to_cross_a_link(keeper);
 }
 
-// b is accused between every two of 17 routers, so it takes 16 others to explain that, and 15 without any one segment.
-TEST(AConvictionThatNeedsMoreAccusationsThanALinkCarries, RaisesOneAlarm) {
-  Keeper keeper;
-  keeper.ledger.set_f(15);
-  for (uint8_t first = 2; first < 19; ++first) {
-    for (uint8_t last = first + 1; last < 19; ++last) {
+// b is accused between every two of f + 2 routers, so it takes f + 1 others to explain that, and f without any one
+// segment.
+void accuse_between_all(Keeper& keeper, uint8_t f, size_t site_bytes) {
+  keeper.ledger.set_f(f);
+  for (uint8_t first = 2; first < f + 4; ++first) {
+    for (uint8_t last = first + 1; last < f + 4; ++last) {
       pb::Record record = segment_accusation({first, 1, last});
       for (pb::Signed& certificate : *record.mutable_accusation()->mutable_certificates()) {
         pb::Certificate terms = wire::peek<pb::Certificate>(certificate).value();
-        terms.set_site(std::string(3000, 's'));
+        terms.set_site(std::string(site_bytes, 's'));
         certificate = wire::certify(terms, kOperator);
       }
       ASSERT_FALSE(keeper.ledger.submit(record, RouterId{0}));
     }
   }
   keeper.flush();
+}
+
+TEST(AConviction, IsDrawnAndCrossesALinkThoughItNeedsAnAccusationForEveryTwoNeighbours) {
+  Keeper keeper;
+  accuse_between_all(keeper, 15, 3000);
+  EXPECT_EQ(keeper.alarms, 0);
+  ASSERT_THAT(keeper.ids(), testing::ElementsAre("convicted:b"));
+  expect_it_to_cross_a_link(keeper);
+}
+
+TEST(AConvictionThatNeedsMoreAccusationsThanALinkCarries, RaisesOneAlarm) {
+  Keeper keeper;
+  accuse_between_all(keeper, 11, 120'000);
   keeper.keep(pardon(20));  // so that it tries again
   EXPECT_EQ(keeper.alarms, 1);
   known_bug("finding-too-large", [&] { EXPECT_THAT(keeper.ids(), testing::Contains("convicted:b")); });

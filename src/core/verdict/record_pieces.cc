@@ -6,8 +6,9 @@ namespace tallymesh::verdict {
 namespace {
 
 constexpr size_t kLargestInOnePiece = limits::kLargestMessage - limits::kLargestCertificate;
-constexpr size_t kMostPieces =
-    4 * (limits::kHighestF + 1);       // so that no finding is much dearer to check than a message
+// One for every two of f + 2 routers, which is the most that segments of three can need. One message holds about as
+// many.
+constexpr size_t kMostPieces = (limits::kHighestF + 2) * (limits::kHighestF + 1) / 2;
 constexpr size_t kFramingBytes = 128;  // round a signed body
 
 static_assert((limits::kHighestF + 1) * (limits::kLongestSegment * (limits::kLargestCertificate + kFramingBytes) +
