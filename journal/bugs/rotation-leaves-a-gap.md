@@ -1,7 +1,7 @@
 # rotation-leaves-a-gap: a wiped router refuses a conviction that a rotation has left out
 
-**State:** partly fixed; the rest was not reached.
-**Known issue:** If the operator's key is replaced with `--offline` or `--despite-partition` from a folder that has forgotten a certificate in a conviction's evidence, as one from a backup may have, and that evidence is not given with `--keep`, a router that is new or has lost its disk refuses that conviction: it raises an alarm, and neither seals nor answers, but sends traffic through the convict, until `tally key keep` has mended the list.
+**State:** partly fixed; the rest is impossible.
+**Known issue:** A rotation with `--offline` or `--despite-partition` from a backup can leave out a certificate in a conviction's evidence. If no neighbour has a later one for that key which is kept, a router that is new or has lost its disk refuses that conviction. It raises an alarm, and neither seals nor answers, but may send traffic through the convict, until `tally key keep` has mended the list.
 
 **How it showed.** Five routers of 0.1.0 convicted x, and a change of cost renewed its certificate. Then came the upgrade, `tally key rotate`, and a wiped disk at a. It called itself `running`, excluded nobody,
 and lost every packet to d, as its way led through x. `tally key keep` and a reload, which the other routers' alarms ask for, changed nothing.
@@ -13,6 +13,17 @@ For that reason too, a router that got the new `operator.pub` late never got the
 
 A router also notes which neighbours have passed on something that it refused. A reload that admits more signatures ends those sessions, and no others. After a rotation the refusal also raises an alarm.
 
-**What is left.** `--offline` is the operator's word that the folder is no backup, and nothing can check that. Nor [`--despite-partition`](rotation-in-a-partition.md), for what only the routers out of touch hold. Until the list is mended, the router then forwards without the verdict, though it [no longer seals or answers](../up-to-date.md#refused-records). To believe more than `f` neighbours would be sound, but few routers have as many.
+**Second fix.** Nobody signs the certificates in evidence. So a router that sends evidence replaces each certificate that `operator.pub` lacks by the present one for the same key, if that is listed. This mends the case that first showed the bug with no help from the operator.
 
-**Test.** `test_a_wiped_router_does_not_run_without_a_conviction_that_the_rotation_has_left_out` in `test_own_keys.py` is expected to fail. Those beside it test the fix, and so does `test_it_keeps_a_certificate_that_only_evidence_holds_for_a_wiped_router` in `test_rotation.py`.
+**Cost.** After a rotation, blame that is sent whole has each certificate checked that the new key has signed.
+
+**What is left.** `--offline` is the operator's word that the folder is no backup, and nothing can check that. Nor [`--despite-partition`](rotation-in-a-partition.md), for what only the routers out of touch hold. If no listed certificate fits, the router forwards without the verdict, though it [neither seals nor answers](../up-to-date.md#refused-records).
+
+**Why no rule in the router closes it.** Take two meshes with the same new `operator.pub`, which does not list a certificate of x.
+
+1. In one the operator signed that certificate, and x confessed.
+2. In the other a thief signed it, for a key of their own, and made the confession just before the rotation. The correct routers took it in, as the old key was still good.
+
+A wiped router receives the same bytes in both, from any number of correct neighbours. So to believe more than `f` of them, which this page once called sound, would let the retired key convict a correct router. To steer round x would likewise let that key choose routes. Only the operator can tell the two apart, and `tally key keep` is that word.
+
+**Test.** In `test_own_keys.py`, `-k if_a_later_one_is_kept` fails without the second fix. `test_a_wiped_router_does_not_run_without_a_conviction_that_the_rotation_has_left_out` is expected to fail: its convict is now off, and the others have restarted. Those beside it test the first fix, and so does `test_it_keeps_a_certificate_that_only_evidence_holds_for_a_wiped_router` in `test_rotation.py`.

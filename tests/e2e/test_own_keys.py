@@ -189,14 +189,32 @@ def test_such_a_folder_is_rotated_only_with_the_evidence_and_a_wiped_router_then
     tally(*rotate)
 
 
-def wipe_a_after_a_rotation_with_a_gap(laptop: Laptop) -> None:
-    convict_x_and_renew_its_certificate(laptop)
+def rotate_without_notes(laptop: Laptop) -> None:
     (laptop.keys / "signed").unlink()
     tally("key", "rotate", "--offline", "--no-convictions", "--keys", laptop.keys)
     for router in laptop.mesh:
         laptop.hand_out_public_key(router)
+
+
+def test_a_wiped_router_gets_a_conviction_whose_certificate_was_left_out_if_a_later_one_is_kept(laptop: Laptop) -> None:
+    convict_x_and_renew_its_certificate(laptop)
+    renewed = (laptop.mesh["x"].folder / "router.cert").read_bytes().hex()
+    eventually(lambda: renewed in laptop.mesh["b"].ask("signed")["certificates"], "b to learn the certificate")
+    rotate_without_notes(laptop)
+    restart(laptop.mesh["a"], wiped=True)
+    assert laptop.mesh["a"].excluded() == VERDICT
+    assert laptop.verifies(laptop.evidence_from("a"))
+
+
+def wipe_a_after_a_rotation_with_a_gap(laptop: Laptop) -> None:
+    """The convict is off and the rest have restarted, so no router has a later certificate of it."""
+    convict_x_and_renew_its_certificate(laptop)
+    rotate_without_notes(laptop)
+    for router in laptop.mesh:
+        router.kill()
+    for name in "bcd":
+        laptop.mesh[name].start()
     wiped = laptop.mesh["a"]
-    wiped.kill()
     shutil.rmtree(wiped.state)
     wiped.start()
     eventually(lambda: any("neither seals nor answers: it refused" in text for text in alarms_of(wiped)), "an alarm")

@@ -32,6 +32,24 @@ bool rests_on_disowned(const pb::Record& record, const wire::OperatorKey& key) {
   return !key.disowned().empty() && std::ranges::any_of(operators_words_in(record), is_disowned);
 }
 
+bool recertify(pb::Record& evidence, const routing::Topology& topology,
+               const std::function<bool(const pb::Signed&)>& is_good) {
+  bool has_all = true;
+  const auto mend = [&](pb::Accusation& accusation) {
+    for (pb::Signed& envelope : *accusation.mutable_certificates()) {
+      if (is_good(envelope)) continue;
+      const auto old = wire::Certificate::read(envelope);
+      const wire::Certificate* present = old ? topology.certificate(old->id) : nullptr;
+      const bool fits = old && present && present->key == old->key && is_good(present->envelope);
+      if (fits) envelope = present->envelope;
+      has_all &= fits;
+    }
+  };
+  if (evidence.has_accusation()) mend(*evidence.mutable_accusation());
+  if (evidence.has_finding()) std::ranges::for_each(*evidence.mutable_finding()->mutable_accusations(), mend);
+  return has_all;
+}
+
 // The first write marks the store, or the mark would prove it whole at the next start.
 void Forgeries::write(const Entries& stored, const std::string& key, const std::string& value) {
   if (!rest_) {
@@ -126,19 +144,9 @@ void Forgeries::recall_convictions(const Entries& stored, const Record& pardon) 
 
 // True if the ledger has it now, or has no use for it.
 bool Forgeries::renew(pb::Record evidence) {
-  bool has_all = true;
-  const auto recertify = [&](pb::Accusation& accusation) {
-    for (pb::Signed& envelope : *accusation.mutable_certificates()) {
-      if (!self_.operator_key.disowned().contains(wire::signature_id(envelope))) continue;
-      const auto forged = wire::Certificate::read(envelope);
-      const wire::Certificate* present = forged ? topology_.certificate(forged->id) : nullptr;
-      const bool fits = forged && present && present->key == forged->key;
-      if (fits) envelope = present->envelope;
-      has_all &= fits;
-    }
-  };
-  if (evidence.has_accusation()) recertify(*evidence.mutable_accusation());
-  if (evidence.has_finding()) std::ranges::for_each(*evidence.mutable_finding()->mutable_accusations(), recertify);
+  const bool has_all = recertify(evidence, topology_, [&](const pb::Signed& envelope) {
+    return !self_.operator_key.disowned().contains(wire::signature_id(envelope));
+  });
   evidence.set_epoch(ledger_.next_epoch());
   return has_all && ledger_.submit(evidence, self_.id()).value_or(Reject::kRepeated) == Reject::kRepeated;
 }

@@ -12,6 +12,9 @@ namespace tallymesh {
 
 std::vector<const pb::Signed*> operators_words_in(const pb::Record& record);
 bool rests_on_disowned(const pb::Record& record, const wire::OperatorKey& key);
+// Replaces each certificate that is not good by the map's for the same key. False if one has no such.
+bool recertify(pb::Record& evidence, const routing::Topology& topology,
+               const std::function<bool(const pb::Signed&)>& is_good);
 
 class Forgeries {
  public:

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/codec.h"
+#include "verdict/record_pieces.h"
 
 namespace tallymesh {
 namespace {
@@ -127,6 +128,23 @@ bool KeyRotation::is_revoked(std::string_view key) const {
   return false;
 }
 
+std::optional<pb::Record> KeyRotation::with_listed_certificates(const verdict::Record& record) const {
+  if (listed_.retired().empty() || !record.blames() || rests_on_disowned(record.message, listed_)) return std::nullopt;
+  bool has_gap = false;
+  const auto is_listed = [&](const pb::Signed& envelope) {
+    const bool counts = listed_.kept().contains(wire::signature_id(envelope)) ||
+                        listed_.has_signed(envelope, *pb::Certificate::descriptor());
+    has_gap |= !counts;
+    return counts;
+  };
+  pb::Record message = record.message;
+  if (!recertify(message, topology_, is_listed) || !has_gap) return std::nullopt;
+  const auto renewed = ledger_.read(message);
+  const bool says_the_same =
+      renewed && renewed->key == record.key && ledger_.is_true(*renewed) && verdict::RecordPieces::can_carry(message);
+  return says_the_same ? std::optional(std::move(message)) : std::nullopt;
+}
+
 void KeyRotation::tell_of_left_out(const std::set<std::string>& things) {
   if (things.empty()) return;
   journal_.note("alarm", fmt::format("operator.pub lacks signatures of a retired key that {} needs to be believed "
@@ -182,6 +200,7 @@ std::set<RouterId> KeyRotation::follow(const wire::OperatorKey& key) {
   const bool is_wider = key.current() != own.current() || !std::ranges::includes(own.kept(), key.kept());
   if (!key.retired().empty()) {
     find_what_is_amiss(key);
+    listed_ = key;
     own = keeping_held(key, ledger_).keeping(own.kept()).disowning(key.disowned());
     const std::string bytes = stored_form_of(key);
     const crypto::Digest digest = crypto::sha256(as_bytes(bytes));

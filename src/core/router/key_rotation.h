@@ -32,6 +32,9 @@ class KeyRotation {
   wire::OperatorsWords held() const;
   // Whether a pardon names this key of a router's.
   bool is_revoked(std::string_view key) const;
+  // This evidence with certificates that operator.pub lists, if it has others and the map has such. Only then can a
+  // neighbour that has lost its disk believe it.
+  std::optional<pb::Record> with_listed_certificates(const verdict::Record& record) const;
 
   // A neighbour sends each thing once in a session. So this returns the neighbours with which it takes a new one, to
   // get what was refused and this key may admit.
@@ -50,6 +53,7 @@ class KeyRotation {
   Journal& journal_;
   Forgeries forgeries_{self_, ledger_, topology_};
   bool has_lost_only_forgeries_ = false;
+  wire::OperatorKey listed_;        // as in operator.pub, without what only this router keeps
   crypto::Digest remembered_{};     // of the stored key
   std::set<RouterId> disbelieved_;  // neighbours that have passed on, in this session, what operator.pub refuses
 };
