@@ -1,7 +1,7 @@
 # replace-from-a-backup-moves-a-prefix: a key that is replaced from a backup gets the backup's terms
 
 **State:** partly fixed; the rest was not reached.
-**Known issue:** `tally keygen --replace` from a backup, into which the routers' files have not been copied, certifies that router's old links and prefixes again. If the pardon is handed over without that folder, or after the new files, the router can take the packets of a prefix's present owner.
+**Known issue:** `tally keygen --replace` from a backup, into which the routers' files have not been copied, certifies that router's old links and prefixes again. If you install those files before you hand over the pardon, against the guide, the router can take the packets of a prefix's present owner.
 
 **Found by.** The author of the fix for [pardon-from-a-backup-moves-a-prefix](pardon-from-a-backup-moves-a-prefix.md). A second reader showed it on real routers.
 
@@ -15,6 +15,10 @@
 
 **Cost.** One more question to each router.
 
-**What is left.** Without the folder there is nothing to compare, and a folder of 0.1.0 has no whole notes. A pardon could carry the serial that it replaces, but a second `--replace` from the same backup would then pass. The certificate itself would have to say when its terms last changed. `test_a_pardon_from_a_backup_is_refused_also_where_the_folder_is_not_at_hand` is expected to fail.
+A second reader checked the changed test, which demands the refusal.
 
-A second reader checked the changed test: it now demands the refusal, and the old case stays as an expected failure.
+**Second fix.** Without the folder there was nothing to compare, and a folder of 0.1.0 has no whole notes. So a pardon now has a hash of the new key's terms. If the routers know the old key by other terms, and no whole notes show that the change is meant, `tally pardon --file` hands nothing over without `--new-terms`.
+It costs 34 bytes in a pardon, and that flag where a key and its terms change together. Pardons of earlier releases have no hash, and are not checked so.
+`test_a_pardon_from_a_backup_is_refused_also_where_the_folder_is_not_at_hand` was the expected failure. `-k must_say_so` tests the flag.
+
+**What is left.** A new key links without its pardon, and its certificate then replaces the one that would show the difference. `-k installed_before_its_pardon` is expected to fail.

@@ -77,7 +77,9 @@ class SignatureSurvey {
   HeldSignatures result(size_t needed) && {
     held_.is_all_heard = reached_.size() <= held_.witnesses;
     for (const std::string& name : wanted_) {
-      if (!heard_.contains(name) && reached_[name] < needed) held_.out_of_touch.push_back(name);
+      if (heard_.contains(name)) continue;
+      held_.unheard.push_back(name);
+      if (reached_[name] < needed) held_.out_of_touch.push_back(name);
     }
     return std::move(held_);
   }

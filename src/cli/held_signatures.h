@@ -11,6 +11,7 @@ struct HeldSignatures {
   size_t witnesses = 0;          // routers that have proved their names, and have caught up
   incident::Names out_of_touch;  // were not heard, and too few witnesses reach them: they may hold more
   bool is_all_heard = false;     // every router that a witness reaches is a witness too
+  incident::Names unheard;       // on some map, with a living key
   wire::KeyNumbers convicts;     // by their word, they hold evidence against these
 };
 

@@ -146,7 +146,8 @@ ListChange change_lists(const KeyOptions& options, HeldSignatures held,
                               options.disowns_rest,
                               options.despite_partition,
                               options.is_offline,
-                              std::move(held.convicts)});
+                              std::move(held.convicts),
+                              std::move(held.unheard)});
   std::ranges::for_each(change.in_words, print_line);
   return change;
 } catch (const UnknownSignatures& unknown) {

@@ -35,6 +35,7 @@ struct PardonRequest {
   // it can lift a conviction that only they hold. Turn it on if they will not be back in time, and the pardon matters
   // more than that. See journal/bugs/stale-pardon.md.
   bool despite_partition = false;
+  bool has_new_terms = false;
 };
 
 // A router whose clock stood still during a pause cannot know how old its verdicts are. Its neighbours can tell it.
@@ -272,15 +273,6 @@ void rule_on_convictions(const PardonRequest& request, const Target& target) {
   hand_over_ruling(sign_ruling(keys, ruling_in(request, keys, gather(inquiry))), inquiry.mesh());
 }
 
-// `tally keygen --replace` has copied the folder's terms into the certificate that goes with this pardon.
-void require_present_terms(const pb::Pardon& pardon, const fs::path& keys, const incident::Mesh& mesh) {
-  if (keys.empty() || !fs::exists(keys / "routers" / pardon.name() / "router.cert") ||
-      generation_in(keys, pardon.name()) != pardon.generation())
-    return;
-  const std::vector<pb::Signed> held = certificates_held_by(mesh);
-  KeyFolder::without_secret(keys).require_no_later_terms(held, pardon.name());
-}
-
 // Whoever signed it asked no router, and the mesh may have convicted others since.
 void hand_over(const PardonRequest& request, const Target& target) {
   const pb::Signed pardon = read_signed(request.file);
@@ -292,7 +284,8 @@ void hand_over(const PardonRequest& request, const Target& target) {
   incident::Inquiry inquiry(mesh);
   const incident::Accounts& accounts = gather_afresh(inquiry, request, request.despite_partition);
   const verdict::Records shown = incident::pardons_shown_by(mesh, accounts.scrutiny->key);
-  require_present_terms(*terms, request.keys, mesh);
+  require_present_terms(*terms, request.keys, certificates_held_by(mesh), accounts.scrutiny->key,
+                        request.has_new_terms);
   incident::Names given_up = request.lift;
   for (const Story& story : at_stake(terms->name(), request, mesh, accounts, shown)) {
     const auto proof = mesh.evidence(story.id, accounts);
@@ -369,6 +362,9 @@ void add_pardon_commands(CLI::App& app, int& /*status*/) {
       ->allow_extra_args(false);
   command->add_flag("--despite-partition", request->despite_partition,
                     "Even if that lifts convictions that are known only to routers out of reach");
+  command
+      ->add_flag("--new-terms", request->has_new_terms, "Even if the new key has other links or prefixes than the old")
+      ->needs("--file");
   command->callback([request, target = add_target(*command)] { pardon(*request, *target); });
 }
 

@@ -57,8 +57,20 @@ pb::Signed rekey_certificate(pb::Certificate old, const crypto::PublicKeys& keys
   return wire::certify(old, operator_key);
 }
 
+std::string terms_in(pb::Certificate certificate) {
+  set_keys(certificate, {});
+  certificate.clear_generation();
+  certificate.clear_serial();
+  certificate.clear_identity();
+  certificate.clear_next_id();
+  certificate.clear_mesh_size();
+  certificate.clear_founded();
+  return std::string(as_text(crypto::sha256(as_bytes(certificate.SerializeAsString()))));
+}
+
 pb::Signed issue_pardon(const pb::Certificate& current, MeshTime now, const crypto::SecretKey& operator_key,
-                        const Generations& upheld, const Generations& lifted, const std::string& revoked_key) {
+                        const Generations& upheld, const Generations& lifted, const std::string& revoked_key,
+                        const std::string& terms) {
   pb::Pardon pardon;
   for (const auto& [router, generation] : upheld) {
     const bool is_new_key = current.generation() > 0 && router == current.id() && generation >= current.generation();
@@ -66,6 +78,7 @@ pb::Signed issue_pardon(const pb::Certificate& current, MeshTime now, const cryp
   }
   pardon.mutable_lifted()->insert(lifted.begin(), lifted.end());
   pardon.set_revoked_key(revoked_key);
+  pardon.set_terms(terms);
   pardon.set_router(current.id());
   pardon.set_name(current.name());
   pardon.set_generation(current.generation());

@@ -46,6 +46,9 @@ pb::Signed issue_certificate(const CertificateTerms& terms, const crypto::Secret
 pb::Signed rekey_certificate(pb::Certificate old, const crypto::PublicKeys& keys,
                              const crypto::SecretKey& operator_key);
 
+// A hash of it, less its key, and what changes with no edit of its own entry in the mesh file.
+std::string terms_in(pb::Certificate certificate);
+
 // A pardon counts from a little after its making, so that no router need skip an epoch if it is submitted at once.
 inline constexpr auto kPardonLead = 5s;
 
@@ -55,6 +58,7 @@ using Generations = std::map<uint32_t, uint32_t>;
 // Kills every key of this router that is older than the one in `current`, and all evidence that names them. With an
 // empty certificate it kills none. pb::Pardon says what the others mean.
 pb::Signed issue_pardon(const pb::Certificate& current, MeshTime now, const crypto::SecretKey& operator_key,
-                        const Generations& upheld, const Generations& lifted = {}, const std::string& revoked_key = {});
+                        const Generations& upheld, const Generations& lifted = {}, const std::string& revoked_key = {},
+                        const std::string& terms = {});
 
 }  // namespace tallymesh

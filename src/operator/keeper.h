@@ -17,9 +17,10 @@ struct Keeping {
   std::vector<pb::Signed> held;              // by routers. Whatever no key of the operator's has signed is passed over
   std::vector<std::string> adopted;          // the codes of those of them that are the operator's own
   bool disowns_rest = false;
-  bool may_lack_evidence = false;  // of pardoned convictions
-  bool is_offline = true;          // the operator's word that all in the folder is their own
-  wire::KeyNumbers convicts{};     // against which the routers hold evidence
+  bool may_lack_evidence = false;      // of pardoned convictions
+  bool is_offline = true;              // the operator's word that all in the folder is their own
+  wire::KeyNumbers convicts{};         // against which the routers hold evidence
+  std::vector<std::string> unheard{};  // routers that were not asked, or did not answer
 };
 
 class Keeper {

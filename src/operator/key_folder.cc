@@ -5,6 +5,7 @@
 
 #include <sstream>
 
+#include "operator/authority.h"
 #include "operator/key_files.h"
 #include "operator/operator_secret.h"
 #include "operator/text_file.h"
@@ -112,16 +113,6 @@ std::map<std::string, uint32_t> read_pardoned(const fs::path& folder) {
     latest = std::max(latest, generation);
   }
   return pardoned;
-}
-
-// Less what changes with no edit of its own entry in the mesh file.
-std::string terms_in(pb::Certificate certificate) {
-  certificate.clear_serial();
-  certificate.clear_identity();
-  certificate.clear_next_id();
-  certificate.clear_mesh_size();
-  certificate.clear_founded();
-  return certificate.SerializeAsString();
 }
 
 }  // namespace
@@ -259,14 +250,12 @@ void KeyFolder::require_no_later_terms(const std::vector<pb::Signed>& held, cons
   for (auto& [name, entry] : latest) {
     auto& [theirs, id] = entry;
     const pb::Certificate& own = issued_.at(name);
-    if (theirs.serial() <= own.serial()) {
-      if (!has_whole_notes(path()) || noted().contains(id) || copied().contains(id) || key_.kept().contains(id))
-        continue;
-      theirs.set_key(own.key());
-      theirs.set_exchange_key(own.exchange_key());
-      theirs.set_generation(own.generation());
-    }
-    if (has_left(own) || terms_in(theirs) == terms_in(own)) continue;
+    const bool is_earlier = theirs.serial() <= own.serial();
+    if (is_earlier &&
+        (!has_whole_notes(path()) || noted().contains(id) || copied().contains(id) || key_.kept().contains(id)))
+      continue;
+    const bool has_same_key = theirs.key() == own.key() && theirs.generation() == own.generation();
+    if (has_left(own) || (terms_in(theirs) == terms_in(own) && (is_earlier || has_same_key))) continue;
     throw BadInput(path(), fmt::format("this folder is older than the certificate of {} that the routers hold, and "
                                        "could certify old links and prefixes again; use the latest folder, or copy in "
                                        "the routers' files and run `tally keygen` with the latest mesh file",

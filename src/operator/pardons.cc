@@ -46,7 +46,8 @@ pb::Certificate find_shown(const KeyFolder& folder, const std::string& shown) {
 }
 
 // Kills every key of the router before that of `next`. The caller commits.
-Replacement sign_pardon(KeyFolder& folder, const pb::Certificate& next, const Ruling& ruling) {
+Replacement sign_pardon(KeyFolder& folder, const pb::Certificate& next, const Ruling& ruling,
+                        const std::string& terms = {}) {
   Generations upheld;
   for (const auto& [name, generation] : ruling.upheld) {
     const pb::Certificate convict = find_shown(folder, name);
@@ -63,7 +64,7 @@ Replacement sign_pardon(KeyFolder& folder, const pb::Certificate& next, const Ru
   }
   const crypto::SecretKey& signer = folder.signer();  // first, as a passphrase takes time
   const std::string last_key = folder.issued().contains(next.name()) ? folder.issued_to(next.name()).key() : "";
-  const pb::Signed pardon = issue_pardon(next, time_for_pardon(folder.path()), signer, upheld, lifted, last_key);
+  const pb::Signed pardon = issue_pardon(next, time_for_pardon(folder.path()), signer, upheld, lifted, last_key, terms);
   const fs::path file = folder.pardon_file(wire::peek<pb::Pardon>(pardon).value());
   folder.note(pardon);
   folder.files().put(file, pardon.SerializeAsString());
@@ -127,7 +128,8 @@ Replacement replace_key(const fs::path& path, const std::string& router, const R
   old.set_serial(std::max(old.serial() + generation - old.generation(), folder.next_serial() - 1));
   old.set_generation(generation);
   const pb::Signed envelope = rekey_certificate(old, *keys, folder.signer());
-  Replacement made = sign_pardon(folder, wire::peek<pb::Certificate>(envelope).value(), ruling);
+  Replacement made = sign_pardon(folder, wire::peek<pb::Certificate>(envelope).value(), ruling,
+                                 folder.has_left(old) ? "" : terms_in(old));
   folder.note_present_certificate(router);
   folder.note_certificate(envelope);
   LockedFolder& files = folder.files();
@@ -135,6 +137,34 @@ Replacement replace_key(const fs::path& path, const std::string& router, const R
   files.put(made.router_folder / "router.cert", envelope.SerializeAsString());
   folder.commit();
   return made;
+}
+
+void require_present_terms(const pb::Pardon& pardon, const fs::path& path, const std::vector<pb::Signed>& held,
+                           const std::optional<wire::OperatorKey>& key, bool may_differ) {
+  std::string terms = pardon.terms();
+  if (!path.empty() && fs::exists(path / "routers" / pardon.name() / "router.cert") &&
+      generation_in(path, pardon.name()) == pardon.generation()) {
+    const KeyFolder folder = KeyFolder::without_secret(path);
+    folder.require_no_later_terms(held, pardon.name());
+    if (KeyFolder::has_whole_notes(path)) return;  // it has seen what the routers hold, so any change is meant
+    if (!terms.empty()) terms = terms_in(folder.issued_to(pardon.name()));
+  }
+  pb::Certificate latest;
+  for (const pb::Signed& envelope : held) {
+    const pb::Certificate one = wire::peek<pb::Certificate>(envelope).value_or(pb::Certificate());
+    if (one.id() == pardon.router() && one.serial() > latest.serial() &&
+        (!key || key->has_signed(envelope, *pb::Certificate::descriptor())))
+      latest = one;
+  }
+  if (may_differ || terms.empty() || latest.serial() == 0 || latest.generation() >= pardon.generation() ||
+      terms_in(latest) == terms)
+    return;
+  throw BadInput(fmt::format(
+      "the new key of {0} has other links, prefixes or settings than the routers know {0} by, so the folder that "
+      "signed "
+      "this may be older than the certificate in use. Nothing was handed over. Sign again from the latest folder; or "
+      "if you meant that change, add --new-terms",
+      pardon.name()));
 }
 
 fs::path retire_key(const fs::path& path, const std::string& router, const Ruling& ruling) {

@@ -1,6 +1,6 @@
 #include "operator/rotation.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include "operator/bad_input.h"
 #include "operator/key_files.h"
@@ -71,6 +71,23 @@ void require_pardoned_evidence(const Keeper& keeper, const Keeping& keeping) {
   }
 }
 
+// Nor need a pardon say that it has ended any, or a router be right that it has it. Any one may be the last to hold it.
+void require_every_router(const Keeper& keeper, const Keeping& keeping) {
+  constexpr size_t kMostNamed = 8;
+  if (keeping.may_lack_evidence || keeping.unheard.empty()) return;
+  for (const pb::Signed& envelope : keeper.pardons()) {
+    const pb::Pardon pardon = wire::peek<pb::Pardon>(envelope).value_or(pb::Pardon());
+    if (pardon.generation() == 0) continue;
+    throw BadInput(fmt::format(
+        "this folder has not signed the pardon of {}, and a rotation could spoil evidence that it ended, which only "
+        "{}{} "
+        "may still have. Nothing has changed. Add a --socket for each, or --mesh; or add --despite-partition, and give "
+        "your evidence files to --keep",
+        pardon.name(), fmt::join(std::span(keeping.unheard).first(std::min(keeping.unheard.size(), kMostNamed)), ", "),
+        keeping.unheard.size() > kMostNamed ? " or others" : ""));
+  }
+}
+
 // The folder also learns from what it keeps, so that it hands out no key that those pardons have revoked.
 ListChange commit_lists(KeyFolder& folder, const Keeper& keeper) {
   const std::string text = public_key_text(keeper.key());
@@ -109,6 +126,7 @@ ListChange rotate_operator_key(const fs::path& path, const Keeping& keeping, std
   const crypto::Secret seed = fresh_secret();
   const Keeper keeper = keeper_for({crypto::SecretKey(seed).public_key(), retired, old.kept()}, folder, keeping);
   require_pardoned_evidence(keeper, keeping);
+  require_every_router(keeper, keeping);
   const bool is_to_be_locked = wants_passphrase.value_or(!fs::exists(secret) || is_locked(secret));
   if (fs::exists(secret)) {
     folder.files().put(path / fmt::format("operator.key.retired-{}", retired.size()), read_file(secret),

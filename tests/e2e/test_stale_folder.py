@@ -99,9 +99,31 @@ def test_terms_that_are_yet_to_be_handed_out_do_not_make_a_folder_a_backup(mesh:
 def test_a_pardon_from_a_backup_is_refused_also_where_the_folder_is_not_at_hand(mesh: SmallMesh) -> None:
     pardon = replace_d_after_only_its_own_terms_have_changed(mesh)
     done = tally("pardon", "--file", pardon, "--keys", mesh.folder / "a", *mesh.sockets(*"abc"), check=False)
-    assert "d is pardoned" in done.stdout or "older than the certificate" in done.stderr
+    assert done.returncode == 2 and "older than the certificate" in done.stderr
+    assert all(ask(mesh.socket(name), "signed")["pardons"] == [] for name in "abc")
+
+
+@pytest.mark.parametrize("has_folder", [False, True], ids=["no-folder", "no-whole-notes"])
+def test_where_nothing_shows_that_other_terms_are_meant_the_operator_must_say_so(
+        mesh: SmallMesh, has_folder: bool) -> None:
+    give_d_a_prefix(mesh, mesh.keys)
+    (mesh.keys / "signed.whole").unlink()
+    hand_over = ["pardon", "--keys", mesh.keys if has_folder else mesh.folder / "a", *mesh.sockets(*"abc"), "--file"]
+    for name in "de":
+        tally("keygen", "--replace", name, "--out", mesh.keys)
+    assert "e is pardoned" in tally(*hand_over, mesh.keys / "pardons/e-2.pardon").stdout
+    assert "--new-terms" in tally(*hand_over, mesh.keys / "pardons/d-2.pardon", check=False).stderr
+    assert "d is pardoned" in tally(*hand_over, mesh.keys / "pardons/d-2.pardon", "--new-terms").stdout
+
+
+def test_a_key_from_a_backup_brings_no_old_terms_back_though_it_is_installed_before_its_pardon(mesh: SmallMesh) -> None:
+    pardon = replace_d_after_only_its_own_terms_have_changed(mesh)
+    mesh.install("d")
+    new = (mesh.folder / "d/router.cert").read_bytes().hex()
+    wait_until(lambda: all(new in ask(mesh.socket(name), "signed")["certificates"] for name in "abc"))
+    done = tally("pardon", "--file", pardon, *mesh.sockets(*"abc"), check=False)
     with known_bug("replace-from-a-backup-moves-a-prefix"):
-        assert done.returncode == 2
+        assert "older than the certificate" in done.stderr
 
 
 @pytest.mark.parametrize("left", ["", "a", "ab"])
@@ -211,6 +233,9 @@ def test_a_rotation_asks_for_the_evidence_of_a_pardoned_conviction_and_routers_m
 
 def test_a_rotation_spoils_no_evidence_that_its_pardon_does_not_mention(mesh: SmallMesh) -> None:
     pardon_d_and_wipe_it_with_b_and_e(mesh, is_signed_offline=True)
-    adopt_all(mesh, at="dbe")
-    with known_bug("rotation-spoils-old-evidence"):
-        assert verify_d(mesh) == 0
+    before = (mesh.keys / "operator.pub").read_text()
+    code = rotate(mesh, at="dbe").stderr.partition("--adopt ")[2][:24]
+    assert "only a, c, x, y may still have" in rotate(mesh, "--adopt", code, at="dbe").stderr
+    assert (mesh.keys / "operator.pub").read_text() == before
+    adopt_all(mesh, at=NAMES)
+    assert verify_d(mesh) == 0
