@@ -19,4 +19,7 @@ A drain that a thief gave with the old key outlasts the pardon, until it is undo
 
 **What is left.** A drain that was given while no neighbour could hear is on one disk only. To refuse it would forbid draining a router before it is cabled. `test_a_lasting_drain_that_no_neighbour_has_heard_of_outlasts_the_disk` is expected to fail.
 A new key that gets the word of `f` neighbours or fewer receives the same bytes as if they had forged it. A new key on an older disk that holds drains keeps those.
-Counts would need a copy elsewhere; Prometheus has one if it scrapes them.
+For drains, then, no fix is left.
+
+Counts and the record of harm would need a copy elsewhere; Prometheus has one of the counts if it scrapes them. No copy can hold what a router counts while it is cut off, as forwarding never waits.
+The rest could be copied to neighbours, sealed against them, at up to 64 MB for each copy. That is a new protocol, and was not tried.

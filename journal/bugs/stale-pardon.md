@@ -1,6 +1,6 @@
 # stale-pardon: pardoning one router lifted another's conviction
 
-**State:** partly fixed; the rest was not reached.
+**State:** partly fixed; the rest was tried and failed.
 **Known issue:** A pardon still lifts a conviction that rests on the pardoned key if no router asked has told of it, and it came in the moment before the pardon, is held only by routers of which no three are linked, convicts aside, or `--despite-partition` was given; if all that are asked lie, and the operator's folder is not at hand, they can also hide routers by showing old certificates. The routers that held it then call it `lapsed`, raise an alarm and avoid the convict, until `tally pardon --uphold` brings it back or `--lift` gives it up. Other routers may send traffic through it meanwhile.
 
 **How it showed.** y was convicted with x as a witness. The operator pardoned x through a router that was behind, or lied, or with a
@@ -69,4 +69,10 @@ The tool now looks for missing routers without those links first, and then with 
 
 **No longer silent.** The conviction still falls, but is [lapsed](../lapsed.md) at each router that held it. `AFallenConviction.*` and `test_lapsed.py` test that; the expected failure is unchanged.
 
-**A fix to try.** The argument above assumes that a pardon takes effect on one side of a split. One that more than (n + `f`)/2 routers must first store would be refused there instead. But convictions by witnesses would have to wait for such a quorum too, and a milder form of that wait [let `f` silent routers keep one back](dead-keys-convict.md). The pardon's half was not built.
+**Tried: the pardon waits for every router.** The argument above assumes that a pardon takes effect on one side of a split. A quorum of more than (n + `f`)/2 routers would add little: it is there when one or two are silent, and when a conviction comes in the last moment.
+So [the patch](stale-pardon.patch) takes the largest quorum, and signs nothing while any router is out of touch. On real routers:
+
+- It refused a pardon while two routers were cut off, which promises 28 and 41 need to pass (`test_pardon_reach.py -k two_that_are_down`). One dead or lying router could so keep a stolen key alive, or make the flag a habit.
+- A conviction that came while the pardon was being signed still fell (`-k while_the_pardon_is_signed`).
+
+To close that too, convictions by witnesses would have to wait for a quorum as well. A milder form of that wait [let `f` silent routers keep one back](dead-keys-convict.md). So the patch was not kept.
