@@ -233,6 +233,9 @@ void pardon_deployed(const PardonRequest& request, incident::Mesh mesh, const in
   mesh.set_operator_key(fs::path(request.keys) / "operator.pub");
   const Story gravest = blame_on(request.router, accounts).at(0);
   const uint32_t blamed = generation_blamed(gravest, request.router, mesh, accounts);
+  if (generation == 0)
+    throw BadInput(request.keys,
+                   "this folder lacks the certificate of " + request.router + "; copy in its router.cert");
   if (generation < blamed)
     throw BadInput(request.keys, "this folder is older than the last pardon of " + request.router + "; use the latest");
   const std::vector<pb::Signed> held = certificates_held_by(mesh);

@@ -101,7 +101,8 @@ void read_notes(const fs::path& file, const std::function<bool(const std::string
   }
 }
 
-std::map<std::string, uint32_t> read_pardoned(const fs::path& folder) {
+// By name. One that names another id than `issued` has for that name was an earlier router's, and is left out.
+std::map<std::string, uint32_t> read_pardoned(const fs::path& folder, const KeyFolder::Certificates& issued = {}) {
   std::map<std::string, uint32_t> pardoned;
   std::error_code absent;
   for (const fs::path& file : fs::directory_iterator(folder / "pardons", absent)) {
@@ -109,7 +110,13 @@ std::map<std::string, uint32_t> read_pardoned(const fs::path& folder) {
     const size_t dash = stem.rfind('-');
     uint32_t generation = 0;
     if (file.extension() != ".pardon" || !absl::SimpleAtoi(stem.substr(dash + 1), &generation)) continue;
-    uint32_t& latest = pardoned[stem.substr(0, dash)];
+    const std::string name = stem.substr(0, dash);
+    pb::Signed envelope;
+    if (issued.contains(name) && fs::is_regular_file(file) && envelope.ParseFromString(read_file(file))) {
+      const auto says = wire::peek<pb::Pardon>(envelope);
+      if (says && says->name() == name && says->router() != issued.at(name).id()) continue;
+    }
+    uint32_t& latest = pardoned[name];
     latest = std::max(latest, generation);
   }
   return pardoned;
@@ -157,7 +164,10 @@ KeyFolder KeyFolder::without_secret(const fs::path& path) {
 
 // Of copies, such as routers/oslo.old, the latest counts, so that no generation or serial is issued twice.
 KeyFolder::KeyFolder(LockedFolder files, const std::optional<wire::OperatorKey>& key)
-    : files_(std::move(files)), key_(key ? *key : key_by_secret(path())), pardoned_(read_pardoned(path())) {
+    : files_(std::move(files)),
+      key_(key ? *key : key_by_secret(path())),
+      pardoned_names_(read_pardoned(path())),
+      pardoned_(pardoned_names_) {
   if (!fs::exists(path() / "routers")) return;
   for (const auto& entry : fs::directory_iterator(path() / "routers")) {
     const fs::path file = entry.path() / "router.cert";
@@ -171,6 +181,7 @@ KeyFolder::KeyFolder(LockedFolder files, const std::optional<wire::OperatorKey>&
     latest = std::move(*certificate);
     envelopes_[latest.name()] = std::move(envelope);
   }
+  pardoned_ = read_pardoned(path(), issued_);
 }
 
 const pb::Certificate& KeyFolder::issued_to(const std::string& router) const {
@@ -255,10 +266,12 @@ void KeyFolder::require_no_later_terms(const std::vector<pb::Signed>& held, cons
         (!has_whole_notes(path()) || noted().contains(id) || copied().contains(id) || key_.kept().contains(id)))
       continue;
     const bool has_same_key = theirs.key() == own.key() && theirs.generation() == own.generation();
-    if (has_left(own) || (terms_in(theirs) == terms_in(own) && (is_earlier || has_same_key))) continue;
+    const bool is_retired = std::max(own.generation(), theirs.generation()) < pardoned(name);
+    if (is_retired || has_left(own) || (terms_in(theirs) == terms_in(own) && (is_earlier || has_same_key))) continue;
     throw BadInput(path(), fmt::format("this folder is older than the certificate of {} that the routers hold, and "
                                        "could certify old links and prefixes again; use the latest folder, or copy in "
-                                       "the routers' files and run `tally keygen` with the latest mesh file",
+                                       "the routers' files and run `tally keygen` with the latest mesh file. If that "
+                                       "router is gone, run `tally keygen --retire` for it",
                                        own.name()));
   }
 }
@@ -277,7 +290,8 @@ std::optional<std::string> KeyFolder::revoked_from(const crypto::PublicKeys& key
   for (auto at = certified_keys.lower_bound({hex, "", 0}); at != certified_keys.end() && std::get<0>(*at) == hex;
        ++at) {
     const auto& [key, name, generation] = *at;
-    if (generation < pardoned(name) || (issued_.contains(name) && generation < issued_.at(name).generation()))
+    if ((pardoned_names_.contains(name) && generation < pardoned_names_.at(name)) ||
+        (issued_.contains(name) && generation < issued_.at(name).generation()))
       return name;
   }
   for (const auto& [name, latest] : issued_) {
@@ -330,6 +344,12 @@ void KeyFolder::note_certificate(const pb::Signed& envelope) {
   newly_certified_.emplace(to_hex(as_bytes(says.key())), says.name(), says.generation());
 }
 
+void KeyFolder::note_renewal(const pb::Signed& envelope) {
+  if (!has_whole_notes(path())) return note_certificate(envelope);
+  const pb::Certificate& old = issued_to(wire::peek<pb::Certificate>(envelope).value().name());
+  renewals_[wire::signature_id(old.identity())].merge(signatures_of_certificate(envelope));
+}
+
 // Only whole notes can tell that a signature is not this folder's.
 void KeyFolder::note_present_certificate(const std::string& router) {
   if (!has_whole_notes(path())) return note_certificate(envelope_of(router));
@@ -346,6 +366,8 @@ void KeyFolder::put_ids(const char* file, const wire::SignatureIds& ids) {
 
 void KeyFolder::commit() {
   wire::SignatureIds own = noted();
+  for (auto& [identity, ids] : renewals_)
+    (own.contains(identity) || key_.kept().contains(identity) ? to_note_ : found_).merge(ids);
   if (begins_notes_ || !std::ranges::includes(own, to_note_)) {
     own.merge(to_note_);
     put_ids("signed", own);

@@ -3,7 +3,8 @@
 //   operator.key, operator.pub
 //   operator.key.retired-N    after a rotation, until the operator deletes it
 //   signed    the id of each signature of this key's, which a rotation will keep
-//   copied    the ids of certificates that were found here, and signed elsewhere: by a later folder, or by a thief
+//   copied    the ids of certificates that were found here, and signed elsewhere: by a later folder, or by a thief.
+//             Also those that this folder has signed for the keys in them
 //   certified    each router's key that it has certified, with the name and the generation
 //   routers/NAME/{tallyd.yaml, operator.pub, router.cert}    to be copied to that router
 //   routers/NAME/router.key    likewise, unless the router has made its own. It may be deleted here
@@ -82,6 +83,8 @@ class KeyFolder {
   const crypto::SecretKey& signer();
   void note(const pb::Signed& envelope) { to_note_.insert(wire::signature_id(envelope)); }
   void note_certificate(const pb::Signed& envelope);
+  // For another certificate of the key that the router has now. It is the folder's own only if that key is.
+  void note_renewal(const pb::Signed& envelope);
   // For the one that is in its home, which may have been copied in.
   void note_present_certificate(const std::string& router);
   wire::SignatureIds noted() const { return ids_in("signed"); }
@@ -106,10 +109,12 @@ class KeyFolder {
   wire::OperatorKey key_;
   Certificates issued_;
   std::map<std::string, pb::Signed> envelopes_;
+  std::map<std::string, uint32_t> pardoned_names_;  // also those of earlier routers of each name
   std::map<std::string, uint32_t> pardoned_;
   std::optional<crypto::SecretKey> signer_;
   wire::SignatureIds to_note_;
   wire::SignatureIds found_;
+  std::map<crypto::Digest, wire::SignatureIds> renewals_;  // by the identity that they renew
   CertifiedKeys newly_certified_;
   bool begins_notes_ = false;
   mutable std::optional<std::pair<CertifiedKeys, wire::SignatureIds>> notes_;  // as read by revoked_from()

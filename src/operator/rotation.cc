@@ -80,9 +80,8 @@ void require_every_router(const Keeper& keeper, const Keeping& keeping) {
     if (pardon.generation() == 0) continue;
     throw BadInput(fmt::format(
         "this folder has not signed the pardon of {}, and a rotation could spoil evidence that it ended, which only "
-        "{}{} "
-        "may still have. Nothing has changed. Add a --socket for each, or --mesh; or add --despite-partition, and give "
-        "your evidence files to --keep",
+        "{}{} may still have. Nothing has changed. Add a --socket for each, or --mesh; or add --despite-partition, and "
+        "give your evidence files to --keep",
         pardon.name(), fmt::join(std::span(keeping.unheard).first(std::min(keeping.unheard.size(), kMostNamed)), ", "),
         keeping.unheard.size() > kMostNamed ? " or others" : ""));
   }
