@@ -1,7 +1,6 @@
 #include "router/drains.h"
 
 #include <fmt/format.h>
-#include <ranges>
 
 namespace tallymesh {
 namespace {
@@ -49,7 +48,7 @@ bool Drains::is_confirmed(RouterId from, const pb::KeptDrains& kept) {
   const std::string bytes = kept.SerializeAsString();
   if (self_.certificate.generation == 1 || found_version_ > 0 || bytes.empty()) return false;
   of_earlier_key_[from] = bytes;
-  const auto words = std::ranges::count(of_earlier_key_ | std::views::values, bytes);
+  const auto words = std::ranges::count_if(of_earlier_key_, [&](const auto& one) { return one.second == bytes; });
   return std::cmp_greater_equal(words, std::min(ledger_.f() + 1, links_.all().size()));
 }
 
