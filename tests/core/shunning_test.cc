@@ -25,8 +25,9 @@ TEST(ACongestedRouter, IsLeftByTrafficThatLosesNothingUntilItIsNoLongerSo) {
 }
 
 // Router 1 pleads overflow for a tenth of a protected customer's packets, and for as many of another's or none.
-bool is_suspected_for_its_overflow(bool spares_the_other) {
+bool is_suspected_for_its_overflow(bool spares_the_other, bool is_ingress_convicted = false) {
   FluidMesh mesh = three_ways();
+  if (is_ingress_convicted) mesh.convict(RouterId{0});
   mesh.offer(0, 9, 1);
   mesh.run(2s);
   using Fate = tally::Outcome::Fate;
@@ -48,6 +49,10 @@ bool is_suspected_for_its_overflow(bool spares_the_other) {
 TEST(AQueueThatDropsAVictim, IsASuspectOnlyIfItSparesThePacketsBesideIt) {
   EXPECT_TRUE(is_suspected_for_its_overflow(true));
   EXPECT_FALSE(is_suspected_for_its_overflow(false));
+}
+
+TEST(AQueueThatDropsAVictim, IsNoSuspectOfAConvictedIngressWhosePacketsItNeedNotProtect) {
+  EXPECT_FALSE(is_suspected_for_its_overflow(true, /*is_ingress_convicted=*/true));
 }
 
 TEST(ACongestedRouter, IsLeftOnlyWhileFewOthersAreSo) {

@@ -7,10 +7,13 @@ namespace tallymesh::steer {
 
 void Steering::watch_for_victims(const Route& route, std::span<const tally::Outcome> outcomes) {
   if (table_.observe_only()) return;
-  if (const auto doubt = claims_.on_outcomes(route, outcomes); doubt && had_room_for(route, *doubt)) {
+  const auto claim = claims_.on_outcomes(route, outcomes);
+  // No queue protects a convict's packets, so to drop them is no ground for a doubt.
+  if (table_.excluded().is_convicted(self_.id())) return;
+  if (claim && had_room_for(route, *claim)) {
     // Large meshes have not been measured with it: see journal/bugs/loss-after-the-storm.md.
-    const bool seems_full = doubt->is_shared && !claims_.has_rescued(route.back()) && !is_large(table_.topology());
-    seems_full ? shun_queue(route, route[doubt->position]) : doubt_queue(route, *doubt, Suspects::Grounds::kOverflow);
+    const bool seems_full = claim->is_shared && !claims_.has_rescued(route.back()) && !is_large(table_.topology());
+    seems_full ? shun_queue(route, route[claim->position]) : doubt_queue(route, *claim, Suspects::Grounds::kOverflow);
   }
   const auto was_long = [&](const tally::Outcome& loss) { return was_in_a_long_line(route, loss); };
   if (const auto doubt = drop_order_.on_outcomes(route, outcomes, was_long))
