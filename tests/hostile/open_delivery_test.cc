@@ -17,6 +17,22 @@ TEST(AFullWire, GivesNoVerdictIfItIsCertifiedForTooMuch) {
   known_bug("overcertified-link", [&] { EXPECT_THAT(sound_exclusions(outcome), IsEmpty()); });
 }
 
+// Over such links x needs seconds for the certificates. Until it has that of the ingress it can send no report.
+TEST(ARestartedEgress, MakesNoSuspectsOfTheRoutesToItWhileItFetchesTheCertificates) {
+  const std::string thin = "cost: 1, delay_ms: 2, capacity_mbps: 0.05";
+  Sketch map;
+  map.line({"b", "x", "c"}, thin).line({"b", "y"}).line({"c", "w", "y"});
+  for (int leaf = 0; leaf < 50; ++leaf) map.line({nth("l", leaf / 2), nth("l", leaf + 1)});
+  map.line({"y", "l0"}).line({"l50", "z"});
+  const Outcome outcome = play(map.scenario(1, R"(
+duration_s: 35
+protocol: {k: 1, max_compromised: 1}
+traffic: {pps_per_router: 0, streams: [{name: acme, from: z, to: x, pps: 20, size: 64, start_s: 15}]}
+events: [{at_s: 18, crash: [x], for_s: 3}])"));
+  ASSERT_GT(outcome.records().statuses.at("x").counters().drops().at("unknown_ingress"), 10);
+  for (const auto& [t, event] : outcome.events("moved")) EXPECT_TRUE(event.for_load()) << event.detail();
+}
+
 // x is back at second 15.
 TEST(ARestartedRouter, TakesNoTransitBeforeItHasTheCertificates) {
   const Outcome outcome = play("restarted-without-certificates");
