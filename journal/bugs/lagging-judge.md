@@ -1,7 +1,7 @@
 # lagging-judge: a judge that is short of CPU lets a small dropper go
 
 **State:** partly fixed; the rest was not reached.
-**Known issue:** A router that keeps pausing for 0.1 s, sheds packets, or is amid routers that are short of CPU gives a dropper no verdict unless it drops 1% in every interval for 45 s, not counting those in which an end of the segment stood still for 0.5 s; amid such routers, it takes over a minute if the dropper calls itself `congested` late, or on a thin segment.
+**Known issue:** A router that keeps pausing for 0.1 s, sheds packets, or is amid routers that are short of CPU gives a dropper no verdict unless it drops 1% in every interval for 45 s, not counting those in which an end of the segment stood still for 0.5 s; amid such routers, it takes over a minute if the dropper calls itself `congested` late.
 
 **How it showed.** docs/limits.md admitted it, and the test below shows it.
 
@@ -15,9 +15,9 @@ A shorter run was weighed against the logged debits of 640 processes: 3 sound se
 
 **Tried.** Five summaries running in place of nine. Both tests that are expected to fail then had their verdict, but a sound router that stalled for only 29 s, two links from its judge, got a segment called `lossy`. It is not kept.
 
-**A lead that works, and is not in.** A saved-up summary has a count for each interval, so it can count for as many of its last intervals as have *each* lost 1%, and one stall then stands for one.
-With that prototype `...OnAThinSegment` had its verdict within the minute. A sound router that stalled for 29 to 44 s, at 10 to 100 packets a second, got the same verdicts as without it in 21 runs.
-No scenario of `tests/sim/regressions` changed its outcome. It came too late for the whole suite, a second reader or real processes. A dropper that calls itself `congested` late was not tried.
+**Thin segments.** A saved-up summary has a count for each interval. It counts for as many of its last intervals as have *each* lost 1%, so one stall still stands for one.
+`...OnAThinSegment` now has its verdict within the minute, and `ALossJudge.CountsASavedUpSummaryForAsManyOfItsLastIntervalsAsHaveEachLost` shows the rule.
+With a prototype, a sound router that stalled for 29 to 44 s, at 10 to 100 packets a second, got the same verdicts as without it in 21 runs. It has not been run as real processes, and a dropper that calls itself `congested` late was not tried.
 
 **Test.** `ADropperThatBlamesItsWire.IsExcludedByAJudgeThatIsShortOfCpu` had no verdict in 82 s, and now has one within the minute. So has `ASilentDropper.IsExcludedByAJudgeThatIsShortOfCpu`, and `ADropperWhoseJudgeKeepsPausing.IsExcludedWithinAMinuteIfItGoesOn`. `IsExcludedThoughItStopsAfterHalfAMinute` is expected to fail.
 
@@ -28,6 +28,6 @@ No scenario of `tests/sim/regressions` changed its outcome. It came too late for
 Another tester let three idle neighbours of a judge lag, as real processes. A router that dropped 20% of a stream within its floor, and called itself `congested`, had no verdict in 112 s, and one after 24 s without the laggards:
 loss within floors is only ever a debit, and `watch_lasting_loss` is not told of it. One that declared itself late was excluded after 63 s, and one that dropped 2.5% of 20 packets a second never, as chance leaves out an interval.
 Loss within floors now counts as lasting loss too, so `ADropperAmidAShortage.IsExcludedWithinAMinuteThoughItCallsItselfCongested` holds: 46 s in the simulator.
-At 100 packets a second it takes 66 s, as a thin segment's first summary saves up intervals and counts as one. To count each would let one stall stand for four. So `...OnAThinSegment` is expected to fail.
+At 100 packets a second it took 66 s, as a thin segment's first summary saves up intervals and counted as one. That is mended: see above.
 
 A tester found that `...ThoughItCallsItselfCongested` only lost its mark. In the simulator, a dropper that lagged too was `unstable` after 46 s, and its victim, which had another way, lost nothing in the two minutes after.

@@ -127,6 +127,30 @@ TEST_F(ALossJudge, DebitsNothingInAShortageButFindsLossInNineSpansInARow) {
   EXPECT_EQ(judge(losing), none_);
 }
 
+TEST_F(ALossJudge, CountsASavedUpSummaryForAsManyOfItsLastIntervalsAsHaveEachLost) {
+  const auto counted = [&](const std::vector<uint32_t>& losses) {
+    segment_.losing_spans = 0;
+    const tally::Interval first = interval_;
+    pb::Summary ours;
+    pb::Summary theirs;
+    uint32_t arrived = 0;
+    for (const uint32_t lost : losses) {
+      next({.sent = 100});
+      theirs.mutable_arrived()->add_by_interval(100 - lost);
+      arrived += 100 - lost;
+    }
+    ours.mutable_sent()->add_packets(100 * losses.size());
+    theirs.mutable_arrived()->add_packets(arrived);
+    LossJudge judge(segment_, {first, interval_}, {.touched_span = true});
+    EXPECT_EQ(offences_in(std::move(judge).on_summaries(ours, theirs, {})), none_);
+    return segment_.losing_spans;
+  };
+  EXPECT_EQ(counted({1, 1, 1, 1}), 4);
+  EXPECT_EQ(counted({9, 0, 1, 1}), 2);
+  EXPECT_EQ(counted({0, 0, 0, 90}), 1);
+  EXPECT_EQ(counted({90, 0, 0, 0}), 1);
+}
+
 TEST_F(ALossJudge, PassesOverLossInAShortageWhileEitherEndStoodStill) {
   const Traffic losing{.lost = 100, .shortage = {.touched_span = true}};
   for (const int end : {0, 1}) {

@@ -159,7 +159,7 @@ TEST(ADropperAmidAShortage, IsExcludedWithinAMinuteThoughItCallsItselfCongestedO
   mesh.join_laggards_to("a");
   mesh.lag("l0, l1, l2");
   const auto verdicts = logged_by_a(mesh.play(), "excluded");
-  known_bug("lagging-judge", [&] { EXPECT_THAT(verdicts, testing::Contains("lossy:a:m:z")); });
+  EXPECT_THAT(verdicts, testing::Contains("lossy:a:m:z"));
 }
 
 TEST(ADropperAmidAShortage, IsExcludedWithinAMinuteThoughItLagsItself) {

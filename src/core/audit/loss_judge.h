@@ -67,6 +67,7 @@ class LossJudge {
   void mark_settled();
   void settle(int64_t lost, Shown shown, int64_t guaranteed_lost = 0);
   void debit(int64_t lost, Shown shown);
+  int count_losing_intervals(const pb::Summary::Count& arrived, Pleas pleas) const;
   void count_losing_span(int64_t lost);
   void charge(Offence offence, std::optional<tally::Interval> when, Shown shown = Shown::kByWaiting) {
     judgement_.charges.push_back({offence, when, shown});
@@ -77,6 +78,7 @@ class LossJudge {
   std::span<tally::Entry> entries_;
   Shortage shortage_;
   bool has_end_stood_still_ = false;
+  int losing_intervals_ = 0;  // at the end of the span
   Judgement judgement_;
 };
 
