@@ -35,7 +35,7 @@ Tried again, only for egresses with no rescued customer: 1 of 8 seeds missed, wi
 
 `long-flows` held on all six seeds that were run.
 
-**What is left.** The gain is uncertain: the two later rows differ about as much as the first and the last. The misses were not traced. The test's ceiling is 14%, twice the worst, where it was 25%. Large meshes keep the old rule, as it has not been measured in them.
+**What is left.** The gain is uncertain: the two later rows differ about as much as the first and the last. The misses were not traced. The test's ceiling is the 13% of the known issue, where it was 25%. Release 0.1.0 allowed 6% on two seeds: now a count bounds the runs above that. Large meshes keep the old rule, as it has not been measured in them.
 
 **Cost.** A dropper that keeps the order of a queue, and spares nobody, gets its victim back if the detour loses more.
 

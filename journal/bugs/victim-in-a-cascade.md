@@ -21,6 +21,9 @@ A tester found with faked outputs that a run which holds, another check or anoth
 **Perhaps the same, and not traced:** in `bench/growth.py`'s runs with one dropper at 010bce74, [the victim got under half](../flat-cost.md#3200-routers-against-640) for 5 s at 640 routers and 10 s at 3,200, where it still lost 42% at the end.
 
 **Why `long-flows` misses,** traced on seed 19. The victim needs a sixth of the link from fr to ch, and is owed a third. But the rescued count as short of that only in a queue of over 32 KiB, and CoDel drops from this one at 15 to 31 kB.
-[Without that condition](victim-in-a-cascade-short-queue.patch), the victim lost 12 packets after second 20 on five seeds, where it lost 286. It is not in the router: `AConvictedHog.CostsNoStreamItsShare` then lost 2.4%, where 0.5% is allowed.
+Without that condition, the victim lost 12 packets after second 20 on five seeds, where it lost 286. That was not kept: `AConvictedHog.CostsNoStreamItsShare` then lost 2.4%, where 0.5% is allowed.
 That was not traced, and both builds had changes to steering too.
 On later code that test lost 2.2% with the patch, on links of 3.3 Mbit/s. The same scenario at full size, on links of 20 Mbit/s, lost nothing on its own seed. So the next thing to try is the patch only on links whose 5 ms hold more than a few frames.
+
+**That is now in the router,** on links whose 5 ms hold over 6,000 bytes, about 10 Mbit/s. `Queue.TheRescuedLoseNothingWithinTheirThirdWhileItIsShort` shows it. `long-flows` then held on all 12 seeds that were run, with a `settled_loss` of at most 0.08%. Before, those seeds had up to 1.2%, and one missed.
+Other changes to steering came with it. Its own seed, 101 and 102 must hold again, as in 0.1.0, and the others' ceiling is 12%. `cascade` was not run again.

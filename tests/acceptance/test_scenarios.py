@@ -85,11 +85,12 @@ def expect_to_hold(name, seed, threads, out):
             pytest.fail(f"{' '.join(map(str, command))}\n{result.stdout}{result.stderr[-1000:]}", pytrace=False)
 
 
-# Here and below, the ceiling is twice the worst that was recorded. A bug that is rare may by chance show on no seed.
+# Here and below, the ceiling is what the known issue admits. A bug that is rare may by chance show on no seed.
 def test_long_flows_fails_no_more_often_than_recorded(tmp_path):
     failed = faults_by_seed("long-flows", "settled_loss", tmp_path)
+    assert not failed.keys() & {own_seed("long-flows"), *FURTHER_SEEDS}, failed
     assert len(failed) <= allowance(failures=3, seeds=20, false_alarm=1e-2), failed
-    assert all(worst("settled_loss", faults) <= 0.17 for faults in failed.values()), failed
+    assert all(worst("settled_loss", faults) <= 0.12 for faults in failed.values()), failed
     if failed:
         with known_bug("victim-in-a-cascade"):
             assert not failed
@@ -100,7 +101,7 @@ def test_calm_after_storm_fails_no_more_often_than_recorded(tmp_path):
     assert len(failed) <= allowance(failures=30, seeds=100, false_alarm=1e-3), failed
     large = [seed for seed, faults in failed.items() if worst("settled_loss", faults) > 0.06]
     assert len(large) <= allowance(failures=8, seeds=100, false_alarm=1e-3), failed
-    assert all(worst("settled_loss", faults) <= 0.14 for faults in failed.values()), failed
+    assert all(worst("settled_loss", faults) <= 0.13 for faults in failed.values()), failed
     if failed:
         with known_bug("loss-after-the-storm"):
             assert not failed

@@ -233,6 +233,15 @@ TEST(Queue, TheRescuedGetAThirdOfALinkAndNoMoreBesideManyIngressesThatNeverWait)
   EXPECT_LT(sources[0].passed, 0.4 * 5 * kPerSecond);
 }
 
+// So slight an overload never fills the queue: CoDel does the dropping.
+TEST(Queue, TheRescuedLoseNothingWithinTheirThirdWhileItIsShort) {
+  std::vector sources{Source{rescued(0), 800}, Source{from(1), 600}};
+  for (uint16_t router = 2; router < 32; ++router) sources.push_back({from(router), 56 + 2 * router});
+  offer(sources, 2 * kCapacity);
+  EXPECT_EQ(sources[0].dropped, 0);
+  EXPECT_GT(sources[1].dropped, 0);
+}
+
 TEST(Queue, TheClaimedGetAThirdOfALinkAndNoMoreBesideManyIngressesThatNeverWait) {
   constexpr int kPerSecond = 20000;
   std::vector sources{Source{from(0, Class::kProtected), kPerSecond}, Source{from(1), kPerSecond}};
