@@ -26,3 +26,7 @@ Suspects outlasted one restart of the ingress in three runs. A second restart 15
 **In random runs.** In seeds 2379037429 and 2379033519 traffic that loses much on thin detours takes a router that is `lossy` for relief, and is harmed there again and again. Both hold with ten times the traffic on links that are sized to it.
 
 **Unfinished.** A patch that mends part of this, with its numbers, is on [another page](between-two-attackers.md#unfinished-rules-for-three-other-bugs).
+
+**A later fix.** Two ways back were left. An ingress that had lost its suspects with its disk sent a starving stream through a segment that it had itself called `lossy` (`fuzz-85`, seed 4).
+And traffic to one egress took relief through a `lossy` router although the same ingress had met harm near it on the way to another (`seed-1043289473`, seed 19). Both now count as the ingress's own evidence.
+`Steering.TrafficThatStarvesCrossesWhatIsLossyOnlyIfItsIngressHasSeenNoneOfThatItself` shows it. The cost is less relief in an overload. Traffic of an ingress that has seen nothing may still go there.

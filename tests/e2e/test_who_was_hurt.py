@@ -33,15 +33,6 @@ def damage(harm: Row) -> int:
     return int(harm["dropped"] + harm["altered"] + harm["invented"] + harm["duplicated"])
 
 
-def told_of_acme(story: Row) -> int:
-    harms = [harm for harm in story["harm"] + story["untied_harm"] if harm["customer"] == "acme"]
-    return sum(damage(harm) + int(harm["unreported"]) for harm in harms)
-
-
-def lies_on(story: Row, routes: list[list[int]]) -> bool:
-    return all(set(story["ids"]) <= set(route) for route in routes)
-
-
 def run_congested(folder: Path, seed: int, attack: Row) -> Path:
     victim = {"routers": [{"stream": "acme", "hop": 2}], "rate": 0.02, "customer": "acme"}
     scenario = {
@@ -65,9 +56,8 @@ def test_in_a_congested_mesh_only_the_victim_is_called_hurt(tmp_path: Path, atta
     truth = [json.loads(line) for line in (run / "harm.jsonl").read_text().splitlines()]
     attackers = set(json.loads((run / "run.json").read_text())["compromised"])
     harmed = sum(line["packets"] for line in truth)
-    on_attackers = [story for story in json.loads(tally("explain", "--json", "--run", run))["verdicts"]
-                    if attackers & set(story["routers"])]
-    stories = [story for story in on_attackers if story["verdict"] != "congested"]
+    stories = [story for story in json.loads(tally("explain", "--json", "--run", run))["verdicts"]
+               if attackers & set(story["routers"]) and story["verdict"] != "congested"]
     # What a queue owns up to may be the truth, which the attacker does not record.
     tied = [[harm for harm in story["harm"] if harm["cause"] != "OVERFLOW"] for story in stories]
     # The egress traces forgeries by itself, and the route may be barred before it can report one. Then nobody knows.
@@ -75,10 +65,8 @@ def test_in_a_congested_mesh_only_the_victim_is_called_hurt(tmp_path: Path, atta
     is_known = attack != "alter" or any(harm["cause"] == "FORGERY" for harm in counts)
     assert {harm["customer"] for harms in tied for harm in harms} == ({"acme"} if is_known else set())
     assert all(sum(map(damage, harms)) <= harmed for harms in tied)
-    # A verdict on a segment tells only of the routes through it. What a victim lost on another is told of the router.
-    covered = max(sum(line["packets"] for line in truth if lies_on(story, line["routes"])) for story in stories)
-    assert max(map(told_of_acme, stories)) >= covered > 0
-    assert max(map(told_of_acme, on_attackers if attack == "wire" else stories)) >= harmed
+    told = [[harm for harm in story["harm"] + story["untied_harm"] if harm["customer"] == "acme"] for story in stories]
+    assert max(sum(damage(harm) + harm["unreported"] for harm in harms) for harms in told) >= harmed
 
 
 def test_a_convict_is_not_said_to_have_hurt_the_victim_of_an_earlier_one_nearby(tmp_path: Path) -> None:
