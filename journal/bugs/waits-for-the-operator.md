@@ -13,6 +13,7 @@ The user's rule decides: a fault may cost time, but never a right answer.
 
 **In random runs.** 15 of 5,000 met it, from seed 2379033295, and two of 500 before. In each, every router had lost its mark, and an attacker kept routers away: ten never let their own sessions come up (`visit`), three kept resetting their links, one flooded its neighbours until they shut it out, and one kept down the only link of a correct router.
 None waited for a router that the others could have reached. Such runs fail, and count against this bug. To tell it from another, add `operator_resumes: true` to the scenario: all 15 then pass.
+So do all five that stopped sealing among 1,000 from seed 760705917. In each of those, every router had rebooted.
 
 **A second reader** took that operator out of the random scenarios, which all had one for a while. The check is row 18, which this page admits to be broken, so the test was not wrong: an attacker stops all sealing until a person acts.
 Nor was the replacement as strict. The manual's operator resumes one router, once. This one knows who is compromised, and tries each router every second with `--despite-partition`.
