@@ -9,6 +9,6 @@ The tester suspected the records that are shelved, but only findings are.
 
 **Fix.** Seals that held the blame which replaces the record are not taken back.
 
-**Test.** `Ledger.TakesBackOnlySealsThatAnAccusationWouldHaveChanged`. The tester's race was not run again.
+**Test.** `Ledger.TakesBackOnlySealsThatAnAccusationWouldHaveChanged`. A second reader ran the tester's script twice. The race came once, when only 16 routers had stored the last accusation, and no seal was taken back.
 
 **Cost.** None.
