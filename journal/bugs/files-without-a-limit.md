@@ -13,4 +13,4 @@ A start did the same with the files beside the ledger, and searched the events f
 
 **Test.** `test_oversize_input.py`.
 
-**Cost.** A `tallyd.yaml` of over 16 MiB is refused.
+**Cost.** A `tallyd.yaml` of over 16 MiB is refused. One just under that which is made to be costly, of 8 million letters in a list, still takes 4.8 GB and 17 s to refuse.
