@@ -9,18 +9,21 @@ It kills, pauses and cuts off routers, spoils and fills their disks, sets their 
 |---|---|---|---|---|---|---|---|
 | ASan and UBSan | about d8f11568 | 31 | 186 | 5,287 | 1.9 million | 16 | none |
 | TSan, with `min_threads: 2` | about d8f11568 | 31 | 208 | 4,288 | 1.7 million | 15 | none |
+| ASan and UBSan | 17fd4b55 | 22 | 135 | 3,659 | 0.9 million | 12 | none |
+| TSan, with `min_threads: 2` | f52de040 | 27 | 148 | 4,121 | 1.9 million | 19 | none |
 
 No router died unasked, each stop gave 0, and no command hung. Leaks are sought only at those stops. At about 1,000 packets a second the threads seldom meet, so this is weak evidence on races in forwarding.
 
-The tester's checker found no wrong blame, and no seals that disagree. Of the first two runs it flagged:
+The tester's checker found no wrong blame, and no seals that disagree. In the four runs it flagged:
 
 | cases | what | judged |
 |---|---|---|
 | 28 | an answer lists a `lossy` that the checker thinks an accusation has replaced | the checker's error: the routers held it until the pardon |
 | 1 | a router that was down signed an answer | the checker's error: it was stopped a second later |
-| 41 | status 3 after the faults | the 11 that we saw ask one ingress about a customer of which it has found nothing. That status is meant |
-| 107 | memory grows | up to 460 MB under ASan, which keeps freed memory for a time, and 142 MB under TSan. Not traced |
-| 16 | seconds that lose a few packets with no fault near | 15 of them under TSan. Not traced |
+| 85 | status 3 after the faults | each asks one ingress about a customer of which it has found nothing. That status is meant |
+| 171 | memory grows | up to 460 MB under ASan, which keeps freed memory for a time, and 142 MB under TSan. Not traced |
+| 27 | seconds that lose a few packets with no fault near | 25 of them under TSan. Not traced |
+| 1 | a sound segment became `lossy`, under TSan | It followed five cuts of 0.7 s, 4.7 s apart, on a link of at most 20 ms. That looks like [cuts-are-lossy](bugs/cuts-are-lossy.md), which was known only on long links. Not repeated |
 
 ## Leads that suspected a crash, a hang or a leak
 
