@@ -67,6 +67,6 @@ These figures are from before [the rules for wilful harm](wilful-harm.md) were u
   The other two are `seed-16002324`, whose stream is out for 6 s on 2 of 100 seeds, and on none with a01601c2. That was not traced.
 - **home-through-the-unstable** now shows on seed 61, and no longer on 338.
 - **`test_in_a_congested_mesh_only_the_victim_is_called_hurt[wire-1]`** changed its course with the third pass's fixes. The victim went back to the dropper by another route, and lost one packet there, which `explain` told of the router, as no `lossy` segment lay on that route.
-  The test demanded all harm in one segment's verdict, which fails on 5 of 200 seeds with 81ef34d0 and on 6 now. It now demands of such a verdict the harm on its own routes, and all harm of some verdict on the attacker.
-  Harm lasted over 3 s on 20 of those seeds before, and on 30 now, with 449 and 470 packets in all. That was not traced; it is not the rule for queues that spare nobody.
-- **A second reader,** by reading and 14 runs, found that test weaker than before: harm that only a `congested` verdict tells now passes, for every attack though only `wire` needs it, and that verdict is not checked for naming other customers or too much. The edge-of-life test and the copies' test in `orders_test.cc` are stricter, and the liars of `slander_test.cc` as strict.
+  The test demanded all harm in one segment's verdict, which fails on 5 of 200 seeds with 81ef34d0 and on 6 after that pass. For a time it demanded of such a verdict only the harm on its own routes, and all harm of some verdict on the attacker.
+  Harm lasted over 3 s on 20 of those seeds before, and on 30 after, with 449 and 470 packets in all. That was [a bug](bugs/back-while-copies-are-lost.md), which is fixed.
+- **A second reader,** by reading and 14 runs, found that form of the test weaker: harm that only a `congested` verdict told passed, and that verdict was not checked for naming other customers or too much. The test has its old form again, and another reader found its file the same, byte for byte, as at 81ef34d0. The edge-of-life test and the copies' test in `orders_test.cc` are stricter, and the liars of `slander_test.cc` as strict.

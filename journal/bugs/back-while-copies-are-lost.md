@@ -20,7 +20,7 @@ All that time the ingress was tracing lost test copies to the same routers, seve
 
 On that one, seed 44, the primary route itself came to cross the dropper again. It was not traced further, and looks like [between-two-attackers](between-two-attackers.md).
 
-**Test.** The test above, and `Steering.TrafficThatStarvesKeepsOffASuspectThatStillHarmsCopiesUnlessItsOwnWayHardlyDelivers`.
+**Test.** The test above, which a second reader found the same as at 81ef34d0, and `Steering.TrafficThatStarvesKeepsOffASuspectThatStillHarmsCopiesUnlessItsOwnWayHardlyDelivers`.
 
 **Cost.** Beside a wire that is truly bad, traffic on a full detour waits for as long as copies are lost there. It used to try the wire in the seconds before its verdict.
 With this and the other changes to steering that came with it, `fuzz-62` starves a stream on 2 seeds of 99, against none before. That may be chance, and was not traced.

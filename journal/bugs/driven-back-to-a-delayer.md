@@ -12,4 +12,7 @@ Why the route does not leave after those 30 s, or [for the delay](slow-from-the-
 The scenario now holds on all of 100 seeds anyway, so it was measured with wires that lose 2%: the harm lasted 30 s on 2 seeds of 100 without the patch, and on none with it.
 It is not kept, because the marginal tests then had three stray failures, where two are allowed: `fuzz-62` on seeds 1 and 11, and `seed-91001657` on seed 8. That may be chance: `fuzz-62` starved a stream on 3 seeds of 99 with it, and on 2 without.
 
+With those wires the link from r5 to r6 also became `lossy`, on seeds 25 and 68, as it does with 2e3519c3. A second reader found that to be no bug: a wire that loses 2% is a bad one, which `AWire.ThatLosesTwoPercentKeepsGettingStrikes` demands.
+One link with 1,000 packets a second became `lossy` in 14 runs of 14 at 2%, in bursts or not, and in none of 42 at 0.5 to 1.5%. The run's check takes only `impair` for a fault, so such a scenario needs `honest_lossy`.
+
 **Test.** The line of `seed-91003314` in `tests/sim/expected-failures.txt`.

@@ -19,4 +19,7 @@ It sends the same bytes at the same times in both, and so every other router doe
 A higher least limit than 1 Mbit/s only moves the line: the two runs exist at any rate that a correct router may name, and below it correct routers are called `lossy`.
 The operator, who knows what the machine can do, can tell them apart by `tallymesh_input_limit_bytes_per_second`.
 
+**A second reader** found the argument sound. It rests on the upstream neighbour's queue doing the dropping, so it covers a router that only slows down, and not one that chooses its victims: that is [congestion-excuse](congestion-excuse.md).
+Its third row rests on this project's own promise about a full processor, and not on promise 1. So it shows that this promise and promise 2 cannot both be kept here.
+
 **Test.** [The tester's script](../../tests/finds/detection/feigned-full-processor) is expected to fail. It has the steps.

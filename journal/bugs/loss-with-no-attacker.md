@@ -22,7 +22,7 @@ The surge fails on 17 of 40 seeds. With [switches](loss-with-no-attacker.patch) 
 **Also tried.** The customer's largest stream moves onto the way of the small one, so a bucket was kept off any detour on which it would still overflow. With a bound of a half, 11 of 16 seeds failed, and as many with a quarter, against 8 without.
 It is one line in `Planner::is_better`, and is not kept.
 
-**Other random runs.** Of 2,000 more with no attacker, from seed 913370001, 4 failed. In seed 913371823 three routers restart with clocks a second ahead, and the egress follows them 2 s after its neighbour: the first kind above. Seed 913370291 was [restarted-egress-makes-suspects](restarted-egress-makes-suspects.md).
+**Other random runs.** Of 2,000 more with no attacker, from seed 913370001, 4 failed. Seed 913371823 is [clocks-ahead-after-a-restart](clocks-ahead-after-a-restart.md). Seed 913370291 was [restarted-egress-makes-suspects](restarted-egress-makes-suspects.md).
 In seeds 913371469 and 913371656 one stream that needs about a third of a link gets 40 to 50% of its packets through, on full links of 100 to 200 kbit/s. Nothing on its way is excluded by then. They look like [starving-streams](starving-streams.md).
 
 **Test.** `ClockVote` has the wait, and `AMeshWhoseRoutersAllRestart.CarriesItsStreamsThreeSecondsLater` holds on 60 seeds. `ACustomerThatSurges.HasNoStreamThatIsOutForSeconds` is expected to fail. It tries seeds until one fails, at most 60.

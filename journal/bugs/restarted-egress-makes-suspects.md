@@ -15,4 +15,4 @@ No ingress then suspected its route, on 20 seeds.
 
 **Test.** `ARestartedEgress.MakesNoSuspectsOfTheRoutesToItWhileItFetchesTheCertificates`.
 
-**Cost.** In those seconds the ingress does not trace what a dropper takes from that traffic. They are the full 30 s if the operator has drained the egress. Summaries are judged as before. The map holds 16 bytes more for each router.
+**Cost.** In those seconds the ingress does not trace what a dropper takes from that traffic. They are [the full 30 s](dropper-before-a-drained-egress.md) if the operator has drained the egress. Summaries are judged as before. The map holds 16 bytes more for each router.

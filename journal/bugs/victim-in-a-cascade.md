@@ -27,3 +27,5 @@ On later code that test lost 2.2% with the patch, on links of 3.3 Mbit/s. The sa
 
 **That is now in the router,** on links whose 5 ms hold over 6,000 bytes, about 10 Mbit/s. `Queue.TheRescuedLoseNothingWithinTheirThirdWhileItIsShort` shows it. `long-flows` then held on all 12 seeds that were run, with a `settled_loss` of at most 0.08%. Before, those seeds had up to 1.2%, and one missed.
 Other changes to steering came with it. Its own seed, 101 and 102 must hold again, as in 0.1.0, and the others' ceiling is 12%. `cascade` was not run again.
+
+A second reader found the tests of `long-flows` and `calm-after-storm` stricter in every bound than before: their ceilings fell from 17 to 12% and from 14 to 13%, and no count rose. Those ceilings are the worst that was seen, with next to no margin, so a change that redraws the seeds may pass one by chance.

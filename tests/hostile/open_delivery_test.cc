@@ -33,6 +33,23 @@ events: [{at_s: 18, crash: [x], for_s: 3}])"));
   for (const auto& [t, event] : outcome.events("moved")) EXPECT_TRUE(event.for_load()) << event.detail();
 }
 
+TEST(ADropperOnTheWayToADrainedEgress, IsLeftAndConvictedAtOnceThoughThatHasJustRestarted) {
+  Sketch map;
+  map.line({"a", "x", "y", "z"}).line({"a", "u", "v", "z"}, "cost: 20, delay_ms: 2");
+  const Outcome outcome = play(map.scenario(1, R"(
+duration_s: 20
+protocol: {k: 1, max_compromised: 1}
+traffic: {pps_per_router: 0, streams: [{name: acme, from: a, to: z, pps: 200}]}
+events:
+  - {at_s: 4, drain: [z]}
+  - {at_s: 8, crash: [z], for_s: 1}
+  - {at_s: 11, attack: {routers: [x], action: drop, rate: 0.2, cover: none}})"));
+  known_bug("dropper-before-a-drained-egress", [&] {
+    EXPECT_LT(harm_lasted(outcome), 1);
+    EXPECT_THAT(outcome.verdicts(), testing::Contains("convicted:x"));
+  });
+}
+
 // x is back at second 15.
 TEST(ARestartedRouter, TakesNoTransitBeforeItHasTheCertificates) {
   const Outcome outcome = play("restarted-without-certificates");

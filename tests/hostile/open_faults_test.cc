@@ -125,6 +125,11 @@ TEST(AMeshWhoseRoutersAllRestart, CarriesItsStreamsThreeSecondsLater) {
   EXPECT_TRUE(keeps_flowing_on_many_seeds(open_scenario("loss-with-no-attacker-restart")));
 }
 
+TEST(ARouterWithTheRightTime, GetsItsStreamsThreeSecondsAfterMostOthersRestartWithClocksAhead) {
+  const Outcome outcome = play("clocks-ahead-after-a-restart", kDelivery);
+  known_bug("clocks-ahead-after-a-restart", [&] { EXPECT_TRUE(outcome.passes_every_check_but({})); });
+}
+
 TEST(ACustomerThatSurges, HasNoStreamThatIsOutForSeconds) {
   const testing::AssertionResult held = keeps_flowing_on_many_seeds(open_scenario("loss-with-no-attacker-surge"));
   known_bug("loss-with-no-attacker", [&] { EXPECT_TRUE(held); });
