@@ -27,3 +27,5 @@ It costs this: with at most `f` synchronised hosts, and wrong clocks at half of 
 
 **Why the rest stays.** A liar advertises just what a router does whose host has NTP. A host that boots with that router's time seals in both cases or in neither. If in neither, a mesh with one time server, or one `tally resume`, seals nothing after a power cut.
 The second check of `…OnTheWordOfOneWhoseTimeFHostsShare` shows it, and is expected to fail. By reading, a liar could also add witnesses by replaying the old advertisements of neighbours that are down.
+
+Another second reader checked both edited tests. The check that was expected to fail must now hold, for six routers in place of one, and the one that is now expected to fail is new. On five real routers without NTP, one `tally resume` still started the seals: with right clocks, with one or two wrong, and with all an hour behind.

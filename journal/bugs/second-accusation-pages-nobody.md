@@ -13,3 +13,4 @@
 **Cost.** Load `alerts.yaml` again. One more series for each router. Beyond 64, a few routers that lack an accusation raise the alert too.
 
 A second reader checked the edited case in `alerts_test.yaml` in which a liar reports an accusation. This alert is promised on one router's word, and names nobody. The case still demands that no alert names the liar's link.
+Another checked `test_disputes.py`: it keeps both of its cases, and the expected failure must now hold.

@@ -17,7 +17,13 @@ Signatures of most of the mesh were weighed, and not built. Each has a route of 
 Fresh signatures from beyond would, but a liar that withholds those could then spoil every answer of a site that is not cut off.
 
 **Tried.** [A patch](site-before-the-timeout.patch) waits for the slowest neighbour that the settings allow: 2.5 s by default, and 16.5 s at most. By reading, that covers a slow neighbour, and no liar.
-`test_every_answer.py` passed with it at 72 routers, in 445 s against 203 s, on a crowded machine. It was left out for that cost.
+`test_every_answer.py` passed with it at 72 routers, in 445 s against 203 s, on a crowded machine.
+
+**Why the patch is not in.** Its wait cannot be confined to the cases that need it. The slow link belongs to the router at the edge of the site, and neither the asked router's status nor a signature says how long that router will wait.
+So every answer from one socket in a large mesh would wait, also when all links are quick. And it is no bound: `Liveness` adds the round trip, and any time for which the edge router was itself paused.
+The better fix is for each signer to state the longest time that its links may now take. That changes the signed statement, and has not been tried.
 
 **Test.** With the joining router paused, `show orders` in the site gave status 0 in three runs of three before, and 3 in six of six after.
 `test_a_site_does_not_speak_for_the_mesh_before_its_links_time_out`, in `tests/e2e/test_whole_answers.py`. It froze the map for ever, and now does so for the time that a link takes. The old case is `test_nor_does_it_if_they_take_longer`, and is expected to fail.
+
+A second reader checked that the old case was expected to fail before, too. The new one now counts its 4 s from before the command: from the first question, a stall of half a second could have failed it.

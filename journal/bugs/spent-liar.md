@@ -1,6 +1,6 @@
 # spent-liar: one message stopped the sealing for ten minutes after each boot
 
-**State:** partly fixed; the rest is impossible.
+**State:** partly fixed; the rest was tried and failed.
 **Known issue:** A compromised neighbour can keep a router from sealing for up to 30 s after each boot or step of its clock.
 
 **How it showed.** In a young mesh a liar told one neighbour that all epochs were spent. A correct router then sealed nothing to the end of the run. Each further return added ten minutes.
@@ -11,7 +11,8 @@
 A liar can still cost a router the 30 epochs after a boot or a step, since a survivor has no proof of its last seconds.
 
 **Why the rest stays.** Take a mesh that goes back before its last seconds are attested, and keeps one disk. A neighbour with an empty disk must skip those seconds on the survivor's word, or it seals them a second time, which breaks promise 4.
-A liar sends the same bytes to a router with the same disk and clock. So that router skips them too. Attesting more often would shorten the time, but never to nothing.
+A liar sends the same bytes to a router with the same disk and clock. So that router skips them too.
+That is no proof for all that remains, as a second reader found. It covers a router without its disk, but not each boot or step, and not the length of 30 s. It also assumes that a second is sealed before it is attested.
 [A patch](spent-liar.patch) takes the word only where the router's own disk or a proof shows a step back. The liar then stops nothing, and `AMeshThatGoesBackBeforeItsFirstProofAndKeepsOneDisk` seals 10 epochs twice.
 
 **Test.** `ALiarThatCallsAllEpochsSpent.StopsNoSealingForLong` and `Ledger.BelievesThatEpochsAreSpentOnlyForHalfAMinuteAfterTheLastOfSeveralReturns` were the expected failures. `ALiarThatReplaysTrueAttestations.StopsNoSealing` attacks the proof.

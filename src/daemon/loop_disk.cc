@@ -31,7 +31,7 @@ void Daemon::Loop::reply_when_stored(const ControlServer::Reply& reply) {
 
 void Daemon::Loop::date_events() {
   const Instant now = read_clock();
-  if (router_) events_->follow(router_->mesh_time(now), now);
+  if (router_) events_->follow(router_->mesh_time(now), now, router_->knows_the_time());
 }
 
 void Daemon::Loop::log(const pb::Event& event) {

@@ -19,13 +19,21 @@ int gravity_of(const pb::Event& event) {
   return event.verdict() == "convicted" ? 2 : event.verdict() == "accused" ? 1 : 0;
 }
 
+std::string stored_line(const pb::Event& event, double t, std::optional<double> given) {
+  if (!given || *given == t) return event_line(event, t);
+  Json json = event_json(event, t);
+  json["given"] = *given;
+  return json_line(json);
+}
+
 }  // namespace
 
 VerdictEvents::VerdictEvents(std::filesystem::path file) : file_(std::move(file)) {
   for (const Json& line : json_lines_in(std::istringstream(read_file_or_nothing(file_)))) {
     pb::Event event;
-    if (line.value("t", Json()).is_number() && from_json(line, event))
-      keep(kept_, {.event = event, .t = line["t"], .is_earlier = true});
+    if (!line.value("t", Json()).is_number() || !from_json(line, event)) continue;
+    const double given = line.value("given", Json()).is_number() ? line["given"] : line["t"];
+    keep(kept_, {.event = event, .date = {line["t"], given}, .is_earlier = true});
   }
   for_file_ = kept_;
 }
@@ -42,15 +50,15 @@ void VerdictEvents::keep(Entries& entries, Entry entry) {
     entries.erase(std::ranges::min_element(entries, {}, [](const Entry& one) { return gravity_of(one.event); }));
 }
 
-void VerdictEvents::remember(const pb::Event& event, double t, uint64_t number) {
-  if (dates_a_verdict(event)) keep(kept_, {event, t, number});
+void VerdictEvents::remember(const pb::Event& event, Date date, uint64_t number) {
+  if (dates_a_verdict(event)) keep(kept_, {event, date, number});
 }
 
-void VerdictEvents::write(const pb::Event& event, double t) {
+void VerdictEvents::write(const pb::Event& event, Date date) {
   if (!dates_a_verdict(event) || file_.empty()) return;
   const std::lock_guard lock(mutex_);
   if (waiting_.empty()) asio::post(writer_, [this] { write_what_waits(); });
-  if (waiting_.size() < kMostWaitingVerdictEvents) waiting_.push_back({event, t});
+  if (waiting_.size() < kMostWaitingVerdictEvents) waiting_.push_back({event, date});
 }
 
 void VerdictEvents::flush() { asio::post(writer_, asio::use_future).wait(); }
@@ -59,7 +67,8 @@ void VerdictEvents::flush() { asio::post(writer_, asio::use_future).wait(); }
 // to lie after it.
 void VerdictEvents::on_step(double by, double started) {
   double latest = 0;
-  for (const Entry& entry : kept_) latest = std::max(latest, entry.is_earlier ? entry.t : 0);
+  for (const Entry& entry : kept_) latest = std::max(latest, entry.is_earlier ? entry.date.t : 0);
+  started_ = started;
   const std::lock_guard lock(mutex_);
   steps_.own += by;
   if (steps_.earlier || (started < latest && latest <= started - by)) steps_.earlier = steps_.earlier.value_or(0) + by;
@@ -80,7 +89,8 @@ void VerdictEvents::write_what_waits() try {
   for (const Entry& entry : news) keep(for_file_, entry);
   const bool appends = !have_moved && news.size() <= lines_to_spare_;
   std::string lines;
-  for (const Entry& entry : appends ? news : for_file_) lines += event_line(entry.event, steps.date_of(entry));
+  for (const Entry& entry : appends ? news : for_file_)
+    lines += stored_line(entry.event, steps.date_of(entry), entry.date.given);
   if (appends) {
     std::ofstream file(file_, std::ios::app);
     file << lines << std::flush;
@@ -103,10 +113,27 @@ std::set<std::string_view> VerdictEvents::in_force() const {
   return ids;
 }
 
+// The given date yields only where it cannot be right: after this start, or on the wrong side of its verdict's other
+// end.
+double VerdictEvents::shown_date(const Entries::const_iterator& entry) const {
+  const double moved = steps_.date_of(*entry);
+  const double given = entry->date.given.value_or(moved);
+  if (!entry->is_earlier || given == moved || given > started_) return moved;
+  const auto is_other_end = [&](const Entry& other) {
+    return other.event.id() == entry->event.id() && other.event.event() != entry->event.event();
+  };
+  if (entry->event.event() == "readmitted") {
+    const auto begin = std::find_if(std::make_reverse_iterator(entry), kept_.rend(), is_other_end);
+    return begin != kept_.rend() && given < shown_date(std::prev(begin.base())) ? moved : given;
+  }
+  const auto end = std::find_if(entry, kept_.end(), is_other_end);
+  return end != kept_.end() && given > std::max(steps_.date_of(*end), end->date.given.value_or(0)) ? moved : given;
+}
+
 Json VerdictEvents::up_to(uint64_t number) const {
   Json events = Json::array();
-  for (const Entry& entry : kept_) {
-    if (entry.number <= number) events.push_back(event_json(entry.event, steps_.date_of(entry)));
+  for (auto entry = kept_.begin(); entry != kept_.end(); ++entry) {
+    if (entry->number <= number) events.push_back(event_json(entry->event, shown_date(entry)));
   }
   return events;
 }

@@ -2,8 +2,8 @@
 // blame, and of other verdicts the beginning of those in force. Nothing but an answer's dates rests on them, so their
 // file is not synced, and a failure to write it is no alarm.
 //
-// They are dated by mesh time, and move with its steps, as harm does. So each is handed over as `t`: its date less the
-// steps that there have been since this start.
+// They are dated by mesh time, and move with its steps, as harm does. But a step may be to a wrong time, and the way
+// back may come after a restart. So the date that a known time gave is kept too, and the next start goes back to it.
 #pragma once
 
 #include <asio/thread_pool.hpp>
@@ -17,16 +17,21 @@ namespace tallymesh {
 
 class VerdictEvents {
  public:
+  struct Date {
+    double t = 0;                 // less the steps that there have been since this start
+    std::optional<double> given;  // unless the time was a guess
+  };
+
   // With an empty path, it keeps them only in memory.
   explicit VerdictEvents(std::filesystem::path file);
   ~VerdictEvents();
 
   // Both pass over other events. `number` counts all events of this boot, from 1.
-  void remember(const pb::Event& event, double t, uint64_t number);
+  void remember(const pb::Event& event, Date date, uint64_t number);
   // From any thread. It never waits for the disk, which may be another than that of the events file.
-  void write(const pb::Event& event, double t);
+  void write(const pb::Event& event, Date date);
   void flush();
-  // Mesh time has stepped by so many seconds, after which this start is dated `started`.
+  // Mesh time has stepped by so many seconds, after which this start is dated `started`. By 0 at the start.
   void on_step(double by, double started);
   double steps() const { return steps_.own; }
   // With those of earlier boots, oldest first.
@@ -37,7 +42,7 @@ class VerdictEvents {
  private:
   struct Entry {
     pb::Event event;
-    double t = 0;
+    Date date;
     uint64_t number = 0;
     bool is_earlier = false;  // than this start
   };
@@ -46,16 +51,18 @@ class VerdictEvents {
     double own = 0;
     std::optional<double> earlier;  // none until a step has shown that those were dated by the same clock
 
-    double date_of(const Entry& entry) const { return entry.t + (entry.is_earlier ? earlier.value_or(0) : own); }
+    double date_of(const Entry& entry) const { return entry.date.t + (entry.is_earlier ? earlier.value_or(0) : own); }
     bool operator==(const Steps&) const = default;
   };
 
   static void keep(Entries& entries, Entry entry);
+  double shown_date(const Entries::const_iterator& entry) const;
   std::pair<Entries, Steps> take_what_waits();
   void write_what_waits();
 
   std::filesystem::path file_;
   Entries kept_;
+  double started_ = 0;
 
   std::mutex mutex_;  // for these two, between the writer and the rest
   Entries waiting_;

@@ -29,7 +29,9 @@ class TheEventsOfVerdicts : public testing::Test {
   }
 
   // The host has been up for so long, and the mesh's time is so far ahead of where it began.
-  void set_time(Duration uptime, Duration ahead) { log_->follow(kNoon + uptime + ahead, Instant(uptime)); }
+  void set_time(Duration uptime, Duration ahead, bool is_known = true) {
+    log_->follow(kNoon + uptime + ahead, Instant(uptime), is_known);
+  }
   // In whole minutes after noon.
   std::vector<int64_t> dates() const {
     std::vector<int64_t> all;
@@ -89,6 +91,55 @@ TEST_F(TheEventsOfVerdicts, OfAnEarlierStartMoveWithAStepBackBeyondThemAndWithIt
   EXPECT_THAT(dates(), testing::ElementsAre(-60, -54));
   set_time(7min, 0min);
   EXPECT_THAT(dates(), testing::ElementsAre(0, 6));
+}
+
+TEST_F(TheEventsOfVerdicts, HaveTheirDatesBackAfterAWrongTimeInWhichTheRouterRestarted) {
+  set_time(0min, 0min);
+  record("excluded", "convicted");
+  set_time(1min, 0min);
+  record("readmitted", "convicted");
+  for (const Duration error : {-60min, 60min}) {
+    set_time(5min, error);
+    restart();
+    set_time(6min, error);
+    set_time(7min, 0min);
+    EXPECT_THAT(dates(), testing::ElementsAre(0, 1));
+  }
+}
+
+TEST_F(TheEventsOfVerdicts, HaveThemBackIfItWasDownWhenTheTimeWasPutRight) {
+  set_time(0min, 0min);
+  record("excluded", "convicted");
+  set_time(5min, -60min);
+  restart();
+  set_time(10min, 0min);
+  EXPECT_THAT(dates(), testing::ElementsAre(0));
+}
+
+TEST_F(TheEventsOfVerdicts, StayInOrderAtLaterStartsWhicheverOfTwoTimesWasRight) {
+  set_time(0min, 0min);
+  record("excluded", "convicted");
+  set_time(5min, -60min);
+  record("readmitted", "convicted");
+  restart();
+  set_time(120min, -60min);
+  EXPECT_THAT(dates(), testing::ElementsAre(-60, -55));
+  record("excluded", "convicted", "y");
+  set_time(125min, -120min);
+  record("readmitted", "convicted", "y");
+  set_time(130min, -60min);
+  restart();
+  set_time(135min, -60min);
+  EXPECT_THAT(dates(), testing::ElementsAre(-60, -55, 60, 65));
+}
+
+TEST_F(TheEventsOfVerdicts, DoNotGoBackToADateThatWasAGuess) {
+  set_time(0min, -60min, false);
+  record("excluded", "convicted");
+  set_time(5min, 0min);
+  restart();
+  set_time(10min, 0min);
+  EXPECT_THAT(dates(), testing::ElementsAre(0));
 }
 
 TEST_F(TheEventsOfVerdicts, StayInOrderIfTheClockGoesBackBetweenTwoStarts) {

@@ -10,7 +10,7 @@ from pathlib import Path
 
 import pytest
 from labs import BIN, wait_until
-from plain_mesh import Machine
+from plain_mesh import Machine, ask
 from small_mesh import NAMES, SmallMesh, mesh  # noqa: F401
 from test_prometheus import fetch
 from test_resume import Line, line  # noqa: F401
@@ -81,6 +81,29 @@ def test_a_verdicts_dates_move_with_the_mesh_also_under_an_open_page(
         for name in NAMES:
             mesh.machine(name).set_clock(-HOUR, synchronised=True)
         wait_until(lambda: dates_on_the_page() == [pytest.approx(began - HOUR, abs=HOUR / 2)])
+
+
+def test_a_conviction_has_its_date_back_after_a_wrong_time_and_a_reboot(mesh: SmallMesh) -> None:  # noqa: F811
+    def date() -> float:
+        reply = ask(mesh.socket("a"), "events")
+        return next(float(one["t"]) for one in reply["earlier"] + reply["events"] if one.get("id") == "convicted:x")
+
+    def stored_date() -> float:
+        lines = (mesh.folder / "a/state/verdict_events").read_text().splitlines()
+        return next(one["t"] for one in map(json.loads, lines) if one["id"] == "convicted:x")
+
+    mesh.plant("x")
+    mesh.await_blame("convicted:x", at=NAMES)
+    wait_until(lambda: "convicted:x" in (mesh.folder / "a/state/verdict_events").read_text())
+    given = date()
+    for name in NAMES:
+        mesh.machine(name).set_clock(-HOUR, synchronised=True)
+    wait_until(lambda: date() < given - HOUR / 2 and stored_date() < given - HOUR / 2)
+    for name in NAMES:
+        mesh.switch_off(name)
+    mesh.machine("a").set_clock(0, synchronised=True)
+    mesh.start("a")
+    assert date() == pytest.approx(given, abs=HOUR / 2)
 
 
 def test_a_host_that_reboots_an_hour_behind_takes_the_time_of_the_mesh(line: Line) -> None:  # noqa: F811

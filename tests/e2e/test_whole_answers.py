@@ -1,6 +1,5 @@
 """An answer says "none", "0" or "up", and exits with 0, only if it has heard enough to know."""
 import contextlib
-import functools
 import json
 import math
 import shutil
@@ -116,12 +115,12 @@ def test_neither_half_of_an_even_split_speaks_for_the_mesh(tmp_path: Path, monke
 
 
 def status_of_orders_in_a_site(mesh: SmallMesh, unaware_s: float) -> int:
-    """For so long from the first question, q's socket goes on giving its reach of before the cut."""
+    """For so long from just before the command, q's socket goes on giving its reach of before the cut."""
     reach = {key: mesh.status("q")[key] for key in ("joined_routers", "reachable_routers", "links_up")}
     cut_off(mesh, "pqr")
     tally("avoid", "b", *mesh.sockets("a"))
-    first_asked = functools.cache(time.monotonic)
-    unaware = on_status(lambda reply: reply.update(reach if first_asked() + unaware_s > time.monotonic() else {}))
+    until = time.monotonic() + unaware_s
+    unaware = on_status(lambda reply: reply.update(reach if time.monotonic() < until else {}))
     return int(tally("show", "orders", *mesh.sockets(mesh.liar("q", unaware)), check=False).returncode)
 
 
