@@ -10,6 +10,11 @@ namespace {
 constexpr uint64_t kBusyDatagrams = 6;
 constexpr Duration kBusyReceiptDelay = 10ms;
 
+constexpr Duration kSlack = 20ms;  // for a receipt, beyond all that it may take
+constexpr int kTooEarly = 3;       // fewer may be one stall, or one step of a clock
+// Of any link that is used.
+constexpr Duration kLongestRoundTrip = 2 * limits::kLargestSkew;
+
 }  // namespace
 
 Outbox::~Outbox() {
@@ -29,6 +34,10 @@ Parcel& Outbox::add(Instant now, Parcel parcel) {
   return flights_.push_back(Flight{std::move(parcel), now, now}).parcel;
 }
 
+std::optional<Instant> Outbox::unreceipted_since() const {
+  return receipted_ < next() ? std::optional(flights_[receipted_ - floor_].first_sent) : std::nullopt;
+}
+
 // By the rule of Inbox::tick_off.
 Instant Outbox::receipt_due(uint64_t below) const {
   below = std::min(below, next());
@@ -41,13 +50,14 @@ Instant Outbox::receipt_due(uint64_t below) const {
          round_trip_ + spread_;
 }
 
-std::optional<Progress> Outbox::on_receipt(Instant now, const wire::Receipt& receipt) {
+std::optional<Progress> Outbox::on_receipt(Instant now, const wire::Receipt& receipt, Duration by_clocks) {
   const uint64_t covered = receipt.gaps.empty() ? receipt.next : receipt.gaps[0].from;
   if (receipt.next > next() || !cover(covered, receipt.sum)) return std::nullopt;
   Progress progress;
-  if (receipt.next > receipted_ && flight(receipt.next - 1).tries == 1 && !receipt.gaps.contains(receipt.next - 1)) {
-    progress.round_trip = std::max<Duration>(now - flight(receipt.next - 1).first_sent - receipt.held, 0s);
-    measure(progress.round_trip);
+  if (receipt.next > receipted_ && !receipt.gaps.contains(receipt.next - 1)) {
+    const Flight& last = flight(receipt.next - 1);
+    const Duration taken = std::max<Duration>(now - last.first_sent - receipt.held, 0s);
+    last.tries == 1 ? measure(progress.round_trip = taken) : measure_anew(taken, by_clocks);
   }
   const uint64_t first_new = receipted_;
   for (; receipted_ < receipt.next; ++receipted_) missing_.push_back(receipted_);
@@ -133,7 +143,7 @@ Duration Outbox::patience(const Flight& flight, bool reported_missing) const {
   if (flight.tries > 2 && !is_sparing_)
     return std::max<Duration>({round_trip_ / 8, 5ms, round_trip_ - least_round_trip_});
   const Duration usual = round_trip_ + (is_sparing_ ? 6 : 3) * variation_ + spread_ + 5ms;
-  return flight.tries == 1 && !reported_missing ? usual + limits::kReceiptDelay + 20ms : usual;
+  return flight.tries == 1 && !reported_missing ? usual + limits::kReceiptDelay + kSlack : usual;
 }
 
 void Outbox::settle(uint64_t number) {
@@ -152,14 +162,26 @@ void Outbox::raise_floor() {
 
 // RFC 6298.
 void Outbox::measure(Duration sample) {
-  sample = std::min<Duration>(sample, limits::kLate);
+  too_early_ = 0;
+  sample = std::min(sample, longest_sample_);
   if (!std::exchange(measured_, true)) {
-    round_trip_ = sample;
+    round_trip_ = least_round_trip_ = sample;
     variation_ = sample / 4;
   }
   least_round_trip_ = std::min(least_round_trip_, sample);
   variation_ += (std::chrono::abs(sample - round_trip_) - variation_) / 4;
   round_trip_ += (sample - round_trip_) / 8;
+}
+
+// A receipt does not say which try it answers, so for a repaired datagram it only bounds the round trip. But if the way
+// is longer than we wait, every datagram is repaired. The clocks tell that from loss.
+void Outbox::measure_anew(Duration at_most, Duration by_clocks) {
+  const Duration sample = std::min({at_most, by_clocks, kLongestRoundTrip});
+  too_early_ = sample > round_trip_ + 3 * variation_ + spread_ + kSlack ? too_early_ + 1 : 0;
+  if (too_early_ < (measured_ ? kTooEarly : 1)) return;
+  longest_sample_ = std::clamp<Duration>(sample + sample / 4, limits::kLate, kLongestRoundTrip);
+  round_trip_ = sample;
+  measure(sample);
 }
 
 std::optional<Reject> Inbox::take(Instant now, uint64_t number, uint64_t floor, std::optional<uint32_t> checksum) {

@@ -35,7 +35,8 @@ class Outbox {
     if (number >= floor_ && number < next()) flight(number).parcel.take(seal);
   }
   // Empty if it names a number that was never sent, or other parcels than were.
-  std::optional<Progress> on_receipt(Instant now, const wire::Receipt& receipt);
+  // `by_clocks` is the round trip as the two ends' time stamps give it, if they do yet.
+  std::optional<Progress> on_receipt(Instant now, const wire::Receipt& receipt, Duration by_clocks = {});
   // Chunks of the control stream are never given up. True if anything was: the neighbour must then learn the floor.
   bool expire(Instant now, Duration repair_time, const GiveUp& give_up);
   bool give_up_before(Instant too_old, const GiveUp& give_up);
@@ -61,6 +62,9 @@ class Outbox {
   void lengthen(Duration by) { round_trip_ = std::max(round_trip_, std::min(least_round_trip_ + by, limits::kLate)); }
   Duration least_round_trip() const { return least_round_trip_; }
   Duration round_trip() const { return round_trip_; }
+  bool is_measured() const { return measured_; }
+  // When the first datagram left of which no receipt has spoken.
+  std::optional<Instant> unreceipted_since() const;
   // Receipts have spoken of every number below.
   uint64_t receipted() const { return receipted_; }
   // When a receipt that speaks of new numbers `below` that should be here. Instant::max() if there are none.
@@ -88,6 +92,7 @@ class Outbox {
   void settle(uint64_t number);
   void raise_floor();
   void measure(Duration sample);
+  void measure_anew(Duration at_most, Duration by_clocks);
   void count_received(Instant now, uint16_t received, Progress& progress);
   Duration patience(const Flight& flight, bool reported_missing) const;
 
@@ -103,6 +108,8 @@ class Outbox {
   size_t bytes_ = 0;
   bool measured_ = false;
   bool is_sparing_ = false;
+  uint8_t too_early_ = 0;  // receipts in a row for datagrams that were repaired before they could have come
+  Duration longest_sample_ = limits::kLate;
   Duration round_trip_ = 100ms;
   Duration least_round_trip_ = limits::kLate;
   Duration variation_ = 25ms;
