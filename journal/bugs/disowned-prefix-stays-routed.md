@@ -11,3 +11,5 @@
 **Test.** `test_a_disowned_prefix_goes_and_a_kept_one_stays` and `test_a_file_without_credentials_is_read_and_gets_them_from_the_map` in [test_dead_certificates.py](../../tests/e2e/test_dead_certificates.py).
 
 **Cost.** About 130 bytes for each edge in that file. After a start the route stays for 30 s, as a removed router's does.
+
+**Second reader.** The tester's script holds.

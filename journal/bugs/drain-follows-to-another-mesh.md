@@ -12,8 +12,10 @@
 - The file `mesh` in the state folder names the mesh of the dates of verdicts, the counts and the learned routes. In another mesh a router keeps those in a folder within. Moving the old files aside was weighed, but they are opened before the store's lock is taken.
 - An order is missed in `operator.pub` only if one of this mesh's retired keys has signed it.
 
-What an earlier release has left goes to the first router that starts there.
+What an earlier release has left goes to the first router that gets a link there, and its drains to the first that starts.
 
 **Test.** [test_moved_store.py](../../tests/e2e/test_moved_store.py).
 
 **Cost.** One more write with the first lasting drain, and one small file.
+
+**Second reader.** The tester's script holds. The fix could [hide a router's own files](state-folder-names-the-wrong-mesh.md), and [lose its drains](drain-lost-to-another-mesh.md).

@@ -11,3 +11,5 @@
 **Test.** `EgressesTest.ADeadCertificateKeepsNoAddressOnceItsRouterIsOutOfReach`, and `test_a_revoked_routers_customers_may_enter_elsewhere_and_the_drops_add_up` in [test_dead_certificates.py](../../tests/e2e/test_dead_certificates.py).
 
 **Cost.** From a pardon until that router is back with its new key, any ingress may use its addresses, as it may any that are not certified. A router of 0.2.0 does not count spoofed packets as delivered, so until its restart the new `tally` shows them as unaccounted.
+
+**Second reader.** The tester's script holds. That cost is [an open bug](pardon-unroutes-a-prefix.md).

@@ -11,3 +11,5 @@
 **Test.** The first three of [test_dead_certificates.py](../../tests/e2e/test_dead_certificates.py).
 
 **Cost.** An edge that is reloaded or restarted while a pardoned router is away forgets that router's prefixes, unless its own `tallyd.yaml` names them. Until the router is back, their packets take the host's other routes.
+
+**Second reader.** The tester's script holds. That cost is [an open bug](pardon-unroutes-a-prefix.md).

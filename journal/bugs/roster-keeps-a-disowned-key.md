@@ -11,3 +11,5 @@
 **Test.** `ARoster.ThatIsKeptListsOnlyTheCertificatesThatAreKeptToo`.
 
 **Cost.** After a rotation, one SHA-256 for each certificate that is taken from the roster.
+
+**Second reader.** The tester's script holds, and the edited tests of the roster are as strict as before.

@@ -25,12 +25,15 @@ class LearnedRoutes {
   void on_reload();
 
  private:
+  // Raised by a reload, until the router is next in reach. Only a later reload asks about a later pardon.
+  enum class Doubt { kNone, kMayHaveLeft, kMayAlsoBeDead };
+
   struct Egress {
     uint64_t serial = 0;  // of its certificate
     std::shared_ptr<const wire::Certificate> certificate;
     std::optional<wire::Credential> credential;             // the first files lacked it
     std::shared_ptr<const std::vector<std::string>> saved;  // its prefixes, if an earlier run learned them
-    bool is_in_question = false;                            // until it is next in reach
+    Doubt doubt = Doubt::kNone;
 
     std::vector<wire::Prefix> prefixes() const;
   };
@@ -41,7 +44,7 @@ class LearnedRoutes {
   void route(const Egresses& egresses);
   void learn(Router& router);
   void take(const Router& router, const std::shared_ptr<const wire::Certificate>& certificate);
-  bool is_gone(Router& router, RouterId id, const Egress& egress);
+  bool is_gone(Router& router, RouterId id, Egress& egress);
 
   OwnRoutes& routes_;
   RouterId self_;

@@ -210,6 +210,9 @@ class Daemon::Loop final : private Host {
   Crew crew_{[this](size_t thread) { return carry(*batches_[thread]); }};
   std::optional<NocServer> noc_;
   std::optional<asio::thread_pool> map_writer_;  // made when it is first needed
+  // A used state folder that names no mesh is claimed only once a link shows that the router has the right files.
+  bool is_claim_due_ = false;
+  std::optional<asio::thread_pool> claimer_;
 };
 
 }  // namespace tallymesh

@@ -38,6 +38,8 @@ void Daemon::Loop::log(const pb::Event& event) {
   date_events();
   config_.batch > 0us ? events_->gather(event) : events_->record(event);
   if (guard_ && event.event() == "link_up") guard_->on_link_up(event.routers(1));
+  if (event.event() == "link_up" && std::exchange(is_claim_due_, false))
+    asio::post(claimer_.emplace(1), [config = config_] { claim_mesh_folder(config); });
   wrapper_.on_event(event);
 }
 

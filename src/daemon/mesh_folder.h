@@ -8,6 +8,7 @@
 namespace tallymesh {
 
 std::filesystem::path mesh_folder(const DaemonConfig& config);
+bool is_mesh_folder_unclaimed(const DaemonConfig& config);
 // Only with the store's lock. If it fails, the next start does it.
 void claim_mesh_folder(const DaemonConfig& config);
 

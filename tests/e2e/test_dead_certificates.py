@@ -1,4 +1,5 @@
 """A certificate that is revoked or disowned gives its prefixes to nobody:  a - b - c, and c has one more prefix."""
+import contextlib
 import json
 import shutil
 from collections.abc import Iterator
@@ -6,6 +7,7 @@ from pathlib import Path
 
 import pytest
 import yaml
+from known_bug import known_bug
 from labs import tally
 from namespaces import eventually, needs_root
 from plain_mesh import Mesh, Router
@@ -72,6 +74,49 @@ def test_a_revoked_routers_routes_stay_until_a_reload(mesh: Mesh) -> None:
     eventually(lambda: not is_routed(mesh), "the route to go")
 
 
+def test_they_stay_though_the_edge_was_reloaded_before_the_pardon(mesh: Mesh) -> None:
+    start_with_the_prefix(mesh)
+    stop_c(mesh)
+    assert mesh["a"].ask("reload") == {}
+    await_next_look(mesh, "10.20.0.0/16")
+    revoke_c(mesh)
+    await_next_look(mesh, "10.21.0.0/16")
+    assert is_routed(mesh)
+
+
+def test_a_prefix_that_a_pardoned_router_keeps_outlasts_a_reload(mesh: Mesh) -> None:
+    start_with_the_prefix(mesh)
+    stop_c(mesh)
+    revoke_c(mesh)
+    assert mesh["a"].ask("reload") == {}
+    await_next_look(mesh, "10.20.0.0/16")
+    is_kept = is_routed(mesh)
+    with known_bug("pardon-unroutes-a-prefix"):
+        assert is_kept
+
+
+def remove_c(mesh: Mesh) -> None:
+    stop_c(mesh)
+    mesh.description["routers"].pop()
+    mesh.description["links"].pop()
+    mesh.keygen()
+    assert mesh["b"].ask("reload") == {}
+
+
+def test_a_removed_routers_routes_go_though_another_is_off(tmp_path: Path) -> None:
+    """a has started again, and nobody has shown it the certificate of c."""
+    with Mesh(tmp_path, {"a-b": 1, "a-d": 1, "b-c": 1}, routes=[], learn_routes=True) as mesh:
+        start_with_the_prefix(mesh)
+        mesh["d"].kill()
+        remove_c(mesh)
+        restart(mesh["a"], mesh["b"])
+        with contextlib.suppress(pytest.fail.Exception):
+            eventually(lambda: not is_routed(mesh), "the route to go", 40)  # the first review comes after 30 s
+        is_left = is_routed(mesh)
+        with known_bug("removed-edge-stays-routed"):
+            assert not is_left
+
+
 def test_they_go_after_a_start_at_which_nobody_has_its_certificate(mesh: Mesh) -> None:
     start_with_the_prefix(mesh)
     revoke_c(mesh)
@@ -83,11 +128,7 @@ def test_they_go_after_a_start_at_which_nobody_has_its_certificate(mesh: Mesh) -
 
 def test_a_removed_and_retired_routers_go_after_a_start_though_another_is_off(mesh: Mesh) -> None:
     start_with_the_prefix(mesh)
-    stop_c(mesh)
-    mesh.description["routers"].pop()
-    mesh.description["links"].pop()
-    mesh.keygen()
-    assert mesh["b"].ask("reload") == {}
+    remove_c(mesh)
     revoke_c(mesh, "--retire")
     mesh["b"].kill()
     restart(mesh["a"])

@@ -1,12 +1,15 @@
 """The state folder of b has been in another mesh, or at another router."""
+import contextlib
 import json
 import shutil
+import sqlite3
 from pathlib import Path
 
+from known_bug import known_bug
 from labs import tally, wait_until
 from namespaces import eventually, needs_root
 from plain_mesh import Mesh, ask
-from small_mesh import SmallMesh, mesh  # noqa: F401 (a fixture)
+from small_mesh import NAMES, SmallMesh, mesh  # noqa: F401 (a fixture)
 from test_open_edges import answers
 from test_rotation import avoided
 
@@ -54,6 +57,16 @@ def test_a_drain_in_the_other_mesh_lasts_and_brings_back_none_of_the_old(mesh: S
     assert drains_at(mesh, "b") == ["a"]
 
 
+def test_a_drain_in_the_other_mesh_erases_none_of_the_old(mesh: SmallMesh) -> None:  # noqa: F811
+    drain_b(mesh)
+    move_b_to_another_mesh(mesh)
+    tally("drain", "--link", "a", *mesh.sockets("b"))
+    mesh.install("b")
+    drains = drains_at(mesh, "b")
+    with known_bug("drain-lost-to-another-mesh"):
+        assert drains == ["b", "c"]
+
+
 def test_another_router_inherits_no_drain(mesh: SmallMesh) -> None:  # noqa: F811
     drain_b(mesh)
     stop_all(mesh)
@@ -70,18 +83,74 @@ def test_an_order_of_the_old_mesh_is_not_missed_in_the_new_one(mesh: SmallMesh) 
     assert "tally key keep" not in str(ask(mesh.socket("b"), "events"))
 
 
-def test_the_dates_of_verdicts_are_told_only_in_their_own_mesh(mesh: SmallMesh) -> None:  # noqa: F811
-    def dated() -> set[str]:
-        return {one["id"] for one in ask(mesh.socket("b"), "events")["earlier"]}
+def dated(mesh: SmallMesh) -> set[str]:  # noqa: F811
+    return {one["id"] for one in ask(mesh.socket("b"), "events")["earlier"]}
 
+
+def date_a_verdict(mesh: SmallMesh, folder: str = ".") -> None:  # noqa: F811
     mesh.plant("x")
     mesh.await_blame("convicted:x")
-    file = mesh.folder / "b/state/verdict_events"
-    wait_until(lambda: file.exists() and "convicted:x" in file.read_text())
+    files = mesh.folder / "b/state"
+    wait_until(lambda: any("convicted:x" in one.read_text() for one in files.glob(f"{folder}/verdict_events")))
+
+
+def test_the_dates_of_verdicts_are_told_only_in_their_own_mesh(mesh: SmallMesh) -> None:  # noqa: F811
+    date_a_verdict(mesh)
     move_b_to_another_mesh(mesh)
-    assert dated() == set()
+    assert dated(mesh) == set()
     mesh.install("b")
-    assert dated() == {"convicted:x"}
+    assert dated(mesh) == {"convicted:x"}
+
+
+def test_a_wrong_digit_in_the_name_of_the_mesh_hides_nothing(mesh: SmallMesh) -> None:  # noqa: F811
+    date_a_verdict(mesh)
+    stop_all(mesh)
+    file = mesh.folder / "b/state/mesh"
+    text = file.read_text()
+    file.write_text("01"[text[0] == "0"] + text[1:])
+    mesh.start("b")
+    assert dated(mesh) == {"convicted:x"}
+
+
+def test_a_lost_name_hides_nothing_of_the_second_mesh(mesh: SmallMesh) -> None:  # noqa: F811
+    state = mesh.folder / "b/state"
+    stop_all(mesh)
+    shutil.rmtree(state)
+    move_b_to_another_mesh(mesh)
+    for name in NAMES:
+        mesh.install(name)
+    date_a_verdict(mesh, "mesh-*")
+    stop_all(mesh)
+    (state / "mesh").unlink()
+    mesh.start("b")
+    assert dated(mesh) == {"convicted:x"}
+
+
+def upgrade_b_with_wrong_files_at_first(mesh: SmallMesh) -> None:  # noqa: F811
+    state = mesh.folder / "b/state"
+    drain_b(mesh)
+    stop_all(mesh)
+    (state / "mesh").unlink()
+    with contextlib.closing(sqlite3.connect(state / "store.db")) as store, store:
+        assert store.execute("DELETE FROM entries WHERE key = ?", [b"aside/owner-of-drains"]).rowcount == 1
+    move_b_to_another_mesh(mesh)
+    tally("drain", "--keep", *mesh.sockets("b"))  # changes nothing, and is answered once the start's writes are stored
+    mesh.install("b")
+
+
+def test_wrong_files_at_the_first_start_after_an_upgrade_take_no_dates(mesh: SmallMesh) -> None:  # noqa: F811
+    date_a_verdict(mesh)
+    upgrade_b_with_wrong_files_at_first(mesh)
+    assert dated(mesh) == {"convicted:x"}
+    mesh.start("a")
+    wait_until((mesh.folder / "b/state/mesh").exists)
+
+
+def test_wrong_files_at_the_first_start_after_an_upgrade_take_no_drains(mesh: SmallMesh) -> None:  # noqa: F811
+    upgrade_b_with_wrong_files_at_first(mesh)
+    drains = drains_at(mesh, "b")
+    with known_bug("drain-lost-to-another-mesh"):
+        assert drains == ["b", "c"]
 
 
 @needs_root

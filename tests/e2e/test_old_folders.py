@@ -3,6 +3,7 @@ import subprocess
 from pathlib import Path
 
 import pytest
+import yaml
 from key_folders import certificate_in, lines_of, signature_id, summary
 from labs import ROOT, tally
 
@@ -41,3 +42,12 @@ def test_it_keeps_its_keys_ids_and_signatures_through_keygen_and_a_rotation():
 def test_a_key_that_it_has_revoked_is_not_certified_again():
     revoked = tally("key", "show", "revoked.key").stdout.strip()
     assert "has revoked" in tally("keygen", "--replace", "b", "--new-key", revoked, check=False).stderr
+
+
+@pytest.mark.parametrize("archive", [LATEST])
+def test_a_scratch_folder_gives_the_same_settings_so_the_way_back_needs_no_key() -> None:
+    """The recorded files are from a folder with pardons and a rotation, of which the scratch folder knows nothing."""
+    tally("keygen", "mesh.yaml", "--out", "scratch")
+    for home in KEYS.glob("routers/*"):
+        fresh = Path("scratch/routers", home.name, "tallyd.yaml")
+        assert yaml.safe_load(fresh.read_text()) == yaml.safe_load((home / "tallyd.yaml").read_text())

@@ -112,7 +112,7 @@ def test_a_datagram_from_a_neighbours_address(a: Router, mesh: Mesh) -> None:
 
 
 @pytest.mark.parametrize("name, limit", [
-    ("tallyd.yaml", 16 * MIB),
+    ("tallyd.yaml", LARGEST_FILE),
     ("router.cert", LARGEST_FILE),
     ("router.key", LARGEST_FILE),
     ("operator.pub", LARGEST_FILE),
@@ -121,6 +121,12 @@ def test_a_file_at_a_reload(a: Router, name: str, limit: int) -> None:
     with swollen(a.folder / name, 10 * limit):
         assert f"{name}: this file is larger than the limit of {limit // MIB} MiB" in a.ask("reload")["error"]
     assert a.ask("reload") == {}
+
+
+def test_settings_as_long_as_the_routes_to_140_full_edges_are_read(mesh: Mesh) -> None:
+    file = mesh["a"].folder / "long.yaml"
+    file.write_text(mesh["a"].config.read_text() + f"# {'x' * (KIB - 3)}\n" * (17 * KIB))
+    assert "is valid" in mesh["b"].host.run(f"{BIN}/tallyd --check --config {file}")
 
 
 @pytest.mark.parametrize("words", ["tallyd --check --config", "tally keygen", "tally order", "tally topology check"])
