@@ -33,7 +33,7 @@ The tester's checker found no wrong blame, and no seals that disagree. In the fo
 | SIGTERM waits for a file that hangs | [A bug](bugs/hung-events-file-blocks-the-stop.md), fixed earlier |
 | A reload with no descriptor to spare | [A bug](bugs/last-descriptor-ends-the-router.md), with just one to spare |
 | A hub with hundreds of neighbours | With 200 idle ones it took 43 MB, through its restart, and the death and return of half of them. No router died |
-| libnftables begins again without end | [A bug](bugs/busy-firewall-holds-up-the-guard.md), which is open |
+| libnftables begins again without end | [A bug](bugs/busy-firewall-holds-up-the-guard.md), fixed later |
 | One stall may be enough for [the spin on a late timestamp](bugs/late-timestamp-spins.md) | Not seen: three stalls filled the send buffer in a user namespace, and the router then used 1% of a core |
 | The log on a pipe that does not block | [A bug](bugs/log-lost-on-a-full-pipe.md), fixed earlier |
 | Over 200 refused records after a missed rotation | [A bug](bugs/missed-rotation-is-a-flood.md), fixed earlier |

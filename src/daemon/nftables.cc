@@ -74,9 +74,10 @@ std::string name_in(Bytes attributes, uint16_t type) {
 
 // The kernel lists each thing as the message that would make it, but for its handle and the like. In each kind of
 // message the table's name has the same number. A change to another table can make it lose its place in a long list.
+// A question with NLM_F_ACK is for one thing, which must exist.
 std::vector<NftMessage> list_in(const Descriptor& socket, const std::string& table, NftMessage question,
                                 std::initializer_list<uint16_t> kept, const std::string& what) {
-  question.flags = NLM_F_DUMP;
+  if (question.flags != NLM_F_ACK) question.flags = NLM_F_DUMP;
   std::vector<NftMessage> listed;
   const auto take = [&](const nlmsghdr& message) {
     const Bytes attributes = payload_after(message, sizeof(nfgenmsg));
@@ -90,12 +91,35 @@ std::vector<NftMessage> list_in(const Descriptor& socket, const std::string& tab
   return listed;
 }
 
-std::vector<NftMessage> read_contents(const Descriptor& socket, const std::string& table, const std::string& what) {
+// In the order in which they are made, which decides between hooks of one priority.
+std::vector<std::string> chains_in(const std::string& contents) {
+  const std::regex head(R"(\bchain\s+(\S+)\s+\{)");
+  std::vector<std::string> chains;
+  for (std::sregex_token_iterator name(contents.begin(), contents.end(), head, 1), end; name != end; ++name) {
+    if (std::ranges::count(chains, name->str()) == 0) chains.push_back(name->str());
+  }
+  return chains;
+}
+
+uint64_t read_handle(const Descriptor& socket, const std::string& table, const std::string& what) {
+  for (const NftMessage& one : list_in(socket, table, {NFT_MSG_GETTABLE, NLM_F_ACK}, {NFTA_TABLE_HANDLE}, what)) {
+    const Bytes handle = value_of(one.attributes, NFTA_TABLE_HANDLE);
+    if (handle.size() == sizeof(uint64_t)) return be64toh(load<uint64_t>(handle.data()));
+  }
+  throw std::runtime_error(fmt::format("cannot {}: the kernel gives no handle for {}", what, table));
+}
+
+// Chains are asked for by name: the kernel would list those of every table.
+std::vector<NftMessage> read_contents(const Descriptor& socket, const std::string& table,
+                                      const std::vector<std::string>& chains, const std::string& what) {
   std::vector<NftMessage> all;
   const auto add = [&](const NftMessage& question, std::initializer_list<uint16_t> kept) {
     std::ranges::move(list_in(socket, table, question, kept, what), std::back_inserter(all));
   };
-  add({NFT_MSG_GETCHAIN}, {NFTA_CHAIN_NAME, NFTA_CHAIN_HOOK, NFTA_CHAIN_POLICY, NFTA_CHAIN_TYPE});
+  for (const std::string& chain : chains) {
+    add({NFT_MSG_GETCHAIN, NLM_F_ACK, nft_name(NFTA_CHAIN_NAME, chain)},
+        {NFTA_CHAIN_NAME, NFTA_CHAIN_HOOK, NFTA_CHAIN_POLICY, NFTA_CHAIN_TYPE});
+  }
   for (NftMessage& set : list_in(socket, table, {NFT_MSG_GETSET},
                                  {NFTA_SET_NAME, NFTA_SET_FLAGS, NFTA_SET_KEY_TYPE, NFTA_SET_KEY_LEN, NFTA_SET_DESC,
                                   NFTA_SET_DATA_TYPE, NFTA_SET_DATA_LEN, NFTA_SET_TIMEOUT, NFTA_SET_USERDATA},
@@ -250,6 +274,7 @@ TableCompiler::TableCompiler(std::string what) : what_(std::move(what)), reader_
   open_nftables(what_);  // and closes it: the library needs one more
   library_ = nft_ctx_new(NFT_CTX_DEFAULT);
   nft_ctx_buffer_error(library_);
+  nft_ctx_buffer_output(library_);
 }
 
 TableCompiler::~TableCompiler() {
@@ -259,19 +284,27 @@ TableCompiler::~TableCompiler() {
 
 // The library gives its messages only to the kernel. So it makes a draft there, which it owns. Each hook of that
 // begins by accepting all: nft could not load a ruleset that was saved beside a dormant, locked table.
+//
+// Before most commands the library reads all the host's chains, and begins again if anything changes meanwhile. But if
+// the last command lists one chain, it reads only of that chain's table. So the draft has an empty chain to list. The
+// library would not list it after a deletion by name, but does after one by handle.
 std::vector<NftMessage> TableCompiler::compile(const std::string& contents) {
   const std::string draft = fmt::format("tallymesh_draft_{:x}", std::random_device()());
   const std::string idle =
       std::regex_replace(contents, std::regex("type filter hook [^;\n]*"), "$&; accept comment " + draft);
-  const std::string commands = fmt::format("table inet {} {{\nflags owner\n{}\n}}", draft, idle);
-  const std::string removal = "delete table inet " + draft;
+  const std::string listing = fmt::format("list chain inet {0} {0}", draft);
+  const std::string commands =
+      fmt::format("table inet {0} {{\nflags owner\nchain {0} {{ }}\n{1}\n}}\n{2}", draft, idle, listing);
+  std::string removal = "delete table inet " + draft;
   const std::lock_guard lock(nftables_mutex);
+  const absl::Cleanup discard_listings = [&] { nft_ctx_get_output_buffer(library_); };
   if (nft_run_cmd_from_buffer(library_, commands.c_str()) != 0) {
     const std::string_view why = nft_ctx_get_error_buffer(library_);
     throw std::runtime_error(fmt::format("cannot {}: {}", what_, why.substr(0, why.find('\n'))));
   }
   const absl::Cleanup remove_draft = [&] { nft_run_cmd_from_buffer(library_, removal.c_str()); };
-  std::vector<NftMessage> messages = read_contents(reader_, draft, what_);
+  removal = fmt::format("delete table inet handle {}\n{}", read_handle(reader_, draft, what_), listing);
+  std::vector<NftMessage> messages = read_contents(reader_, draft, chains_in(contents), what_);
   std::erase_if(messages,
                 [&](const NftMessage& one) { return as_text(one.attributes).find(draft) != std::string::npos; });
   messages.insert(messages.begin(), {NFT_MSG_NEWTABLE, NLM_F_CREATE, nft_number(NFTA_TABLE_FLAGS, NFT_TABLE_F_OWNER)});

@@ -60,7 +60,7 @@ class TableCompiler {
   ~TableCompiler();
 
   // The messages that make a locked table with these sets and chains, which are written as between its braces. The
-  // kernel has accepted them. The library reads all the host's chains first, and again if any changes meanwhile.
+  // kernel has accepted them. Nothing of the host's own tables is read.
   std::vector<NftMessage> compile(const std::string& contents);
 
  private:

@@ -4,19 +4,20 @@ import os
 import resource
 import select
 import socket
+import struct
 import subprocess
 import sys
 from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
-from known_bug import known_bug
 from namespaces import Host, eventually, needs_root
 from plain_mesh import BIN, ROOT, Mesh, Router, Stream
 from test_egress_host import settle
 
 pytestmark = needs_root
 STRANGER = "203.0.113.9"
+GET_TABLES, GET_RULES = 1, 7
 LOCKED = "tallymesh_tally0_locked "
 OWN = "table inet own { chain c { type filter hook input priority 0; tcp dport 23 drop; }; }"
 
@@ -171,18 +172,47 @@ while kernel.send(message(16, 1, 0, 10) + b"".join(table) + message(17, 1, 0, 10
 """
 
 
+def load_many_chains(host: Host, folder: Path) -> None:
+    chains = "".join(f"chain c{n} {{ }}\n" for n in range(20_000))
+    (folder / "own").write_text(f"table inet own {{\n{chains}}}")
+    host.run(f"nft -f {folder}/own")
+
+
 def test_the_firewall_is_made_beside_many_chains_that_keep_changing(tmp_path: Path) -> None:
     with Mesh(tmp_path, {"a-b": 1}) as mesh:
         a = mesh["a"]
         mesh.keygen()
-        chains = "".join(f"chain c{n} {{ }}\n" for n in range(20_000))
-        (tmp_path / "own").write_text(f"table inet own {{\n{chains}}}")
-        a.host.run(f"nft -f {tmp_path}/own")
+        load_many_chains(a.host, tmp_path)
         one_core = ["taskset", "-c", str(min(os.sched_getaffinity(0)))]  # so neither runs for long without the other
         check = f"{' '.join(one_core)} prlimit --cpu=4 {BIN}/tallyd --check --config {a.config}"
         assert "is valid" in a.host.run(check, timeout=300)
         churn = a.host.start(*one_core, sys.executable, "-c", CHURN, stdout=subprocess.PIPE)
         assert churn.stdout.readline()
-        said = a.host.run(check, check=False, timeout=300)
-        with known_bug("busy-firewall-holds-up-the-guard"):
-            assert "is valid" in said
+        assert "is valid" in a.host.run(check, check=False, timeout=300)
+
+
+def listed(host: Host, question: int) -> bytes:
+    """The kernel's own answer about the router's rules, or about all tables. nft would begin again at each change."""
+    name = struct.pack("HH28s", 32, 1, LOCKED.encode())
+    with host.socket(socket.AF_NETLINK, socket.SOCK_RAW, 12) as kernel:
+        kernel.send(struct.pack("IHHIIBxxx", 20 + len(name), 10 << 8 | question, 0x301, 0, 0, 1) + name)
+        answer = b""
+        while answer[-20:-14] != struct.pack("IH", 20, 3):  # NLMSG_DONE
+            answer += kernel.recv(1 << 16)
+        return answer
+
+
+def test_a_router_starts_and_guards_a_new_wire_beside_many_chains_that_keep_changing(tmp_path: Path) -> None:
+    with Mesh(tmp_path, {"a-b": 1}) as mesh:
+        a = mesh["a"]
+        load_many_chains(a.host, tmp_path)
+        churn = a.host.start(sys.executable, "-c", CHURN, stdout=subprocess.PIPE)
+        assert churn.stdout.readline()
+        mesh.start()
+        for process in (churn, a.process):  # so neither runs for long without the other
+            a.host.run(f"taskset --all-tasks -pc {min(os.sched_getaffinity(0))} {process.pid}")
+        assert b"spare" not in listed(a.host, GET_RULES)
+        a.host.run("ip link add spare up type veth; ip link set veth0 up; ip address add 198.18.1.3/24 dev spare")
+        eventually(lambda: b"spare" in listed(a.host, GET_RULES), "the new wire to be guarded")
+        eventually(lambda: b"draft" not in listed(a.host, GET_TABLES), "the draft to go")
+        assert churn.poll() is None
