@@ -1,7 +1,6 @@
-# dropper-before-a-drained-egress: a planned restart hides a dropper for 30 s
+# dropper-before-a-drained-egress: a planned restart hid a dropper for 30 s
 
-**State:** not reached.
-**Known issue:** For 30 s after a drained egress restarts, its ingresses neither trace nor leave a dropper on the way to it, which is then only `lossy` after 5 to 20 s, and not convicted.
+**State:** fixed.
 
 **Who found it.** A tester, in [the fix for a restarted egress](restarted-egress-makes-suspects.md), which brought it.
 
@@ -15,6 +14,8 @@
 | one with true counts that drops 20%, simulated | 4.7 s, and not convicted in 76 s | 0.1 s, and convicted |
 | a silent one that drops all, simulated | 20 s | 3.1 s |
 
-**Cause.** A router that is fetching the map says so by a drain, and an ingress cannot tell that from the operator's. So for 30 s it lays every loss on the way to a failure of the last link, even one that the egress has reported.
+**Cause.** A router that is fetching the map says so by a drain, and an ingress cannot tell that from the operator's. So for 30 s it laid every loss on the way to a failure of the last link.
 
-**Test.** `ADropperOnTheWayToADrainedEgress.IsLeftAndConvictedAtOnceThoughThatHasJustRestarted` is expected to fail.
+**Fix.** That fix is undone, so its bug is open again. That one takes very thin links, and hides no attacker.
+
+**Test.** `ADropperOnTheWayToADrainedEgress.IsLeftAndConvictedAtOnceThoughThatHasJustRestarted`.
