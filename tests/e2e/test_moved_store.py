@@ -5,7 +5,6 @@ import shutil
 import sqlite3
 from pathlib import Path
 
-from known_bug import known_bug
 from labs import tally, wait_until
 from namespaces import eventually, needs_root
 from plain_mesh import Mesh, ask
@@ -62,9 +61,7 @@ def test_a_drain_in_the_other_mesh_erases_none_of_the_old(mesh: SmallMesh) -> No
     move_b_to_another_mesh(mesh)
     tally("drain", "--link", "a", *mesh.sockets("b"))
     mesh.install("b")
-    drains = drains_at(mesh, "b")
-    with known_bug("drain-lost-to-another-mesh"):
-        assert drains == ["b", "c"]
+    assert drains_at(mesh, "b") == ["b", "c"]
 
 
 def test_another_router_inherits_no_drain(mesh: SmallMesh) -> None:  # noqa: F811
@@ -148,9 +145,7 @@ def test_wrong_files_at_the_first_start_after_an_upgrade_take_no_dates(mesh: Sma
 
 def test_wrong_files_at_the_first_start_after_an_upgrade_take_no_drains(mesh: SmallMesh) -> None:  # noqa: F811
     upgrade_b_with_wrong_files_at_first(mesh)
-    drains = drains_at(mesh, "b")
-    with known_bug("drain-lost-to-another-mesh"):
-        assert drains == ["b", "c"]
+    assert drains_at(mesh, "b") == ["b", "c"]
 
 
 @needs_root

@@ -14,14 +14,21 @@ std::string Drains::own_name() const {
   return fmt::format("{} {:02x}", number(self_.id()), fmt::join(self_.operator_key.first(), ""));
 }
 
+// The first owner's is where earlier releases look for it.
+std::string Drains::own_key() const {
+  return owner_.empty() || owner_ == own_name() ? kDrainsKey : kDrainsKey + "/" + own_name();
+}
+
 // Earlier releases named no owner. Their entry is taken for this router's.
 void Drains::load(const std::map<std::string, std::string>& stored) {
   if (const auto owner = stored.find(kOwnerKey); owner != stored.end()) owner_ = owner->second;
-  const auto entry = stored.find(kDrainsKey);
+  const auto entry = stored.find(own_key());
   pb::KeptDrains kept;
-  if (entry == stored.end() || !wire::parse(kept, as_bytes(entry->second))) return;
-  if (owner_.empty()) ledger_.store_aside(kOwnerKey, owner_ = own_name());
-  if (owner_ == own_name()) take(kept);
+  if (entry != stored.end() && wire::parse(kept, as_bytes(entry->second))) take(kept);
+}
+
+void Drains::claim() {
+  if (owner_.empty() && version_ > 0) ledger_.store_aside(kOwnerKey, owner_ = own_name());
 }
 
 void Drains::recall(RouterId from, const pb::Signed& advertisement) {
@@ -95,15 +102,12 @@ void Drains::save_change() {
 }
 
 void Drains::save() {
-  if (owner_ != own_name()) {
-    if (!owner_.empty()) ledger_.store_aside(kDrainsKey, "");  // first, or a crash would make it ours
-    ledger_.store_aside(kOwnerKey, owner_ = own_name());
-  }
+  claim();
   pb::KeptDrains kept;
   kept.set_version(version_);
   kept.set_router(does_router_last_);
   for (const RouterId neighbor : neighbors_) kept.add_neighbors(number(neighbor));
-  ledger_.store_at_leisure(kDrainsKey, kept.SerializeAsString());
+  ledger_.store_at_leisure(own_key(), kept.SerializeAsString());
 }
 
 }  // namespace tallymesh

@@ -16,6 +16,8 @@ class Drains {
       : self_(self), clock_(clock), links_(links), flooding_(flooding), ledger_(ledger), journal_(journal) {}
 
   void load(const std::map<std::string, std::string>& stored);
+  // Names this router as the owner of drains that have none. Not before a link is up: its files may be the wrong ones.
+  void claim();
   // An advertisement of this router's own, from a neighbour. It counts if it is later than the disk, except for
   // what the operator has changed since the start.
   void recall(RouterId from, const pb::Signed& advertisement);
@@ -33,13 +35,14 @@ class Drains {
   void save_change();
   void save();
   std::string own_name() const;
+  std::string own_key() const;
 
   const wire::Self& self_;
   const Clock& clock_;
   const link::Links& links_;
   routing::Flooding& flooding_;
   verdict::Ledger& ledger_;
-  std::string owner_;  // of the entry on the disk
+  std::string owner_;  // of the first entry on the disk
   Journal& journal_;
   bool does_router_last_ = false;
   std::set<RouterId> neighbors_;

@@ -28,6 +28,7 @@ void Router::Parts::on_session_opened(RouterId neighbor, bool may_have_forgotten
 
 void Router::Parts::on_link_up(RouterId neighbor) {
   flooding.readvertise(routing::Flooding::News::kGood);
+  drains.claim();
   journal.link("link_up", neighbor, "");
 }
 
