@@ -18,5 +18,7 @@ But then the pinned scenario `seed-9000016` takes another course, and [a stream 
 
 **Test.** `AnEdgeWithAFullDisk`, in [full_disk_test.cc](../../tests/hostile/full_disk_test.cc). Its first case was an expected failure, and `CarriesThemAgainAfterAnotherFault` is one.
 
+A second reader checked the edited tests, and ran row 37, which held. Its check had stopped asking about the links of a router whose own accusation waits for the disk, and asks again. `DoesNotHoldTheLinksThatItClosedAgainstItsNeighbours` now has a pardon that closes the links, and checks that they are down.
+
 **Cost.** A router that is restarted before its disk works again has lost what it would have noted since: harm, the progress of probations, an overflow, and a drain that was never confirmed.
 Any verdict in the mesh, even `congested`, still takes its links down.

@@ -15,4 +15,6 @@ A mark that the firewall or the program gives each answer is in no socket, and s
 
 **Test.** In [test_ways_back.py](../../tests/e2e/test_ways_back.py), in both families: `test_it_accepts_a_connection_that_it_answers_by_a_rule`, and the next, which holds the guard shut. `test_it_hears_the_first_question_that_it_would_answer_by_a_rule` is expected to fail.
 
+A second reader checked the expected failure that was replaced.
+
 **Cost.** Two questions to the kernel each second for each pair of a refused source and a port, of which 1,024 in each family are kept for a minute. A flood from more than that keeps new ones out.

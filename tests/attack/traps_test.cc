@@ -283,11 +283,13 @@ TEST(ARouterWithAFullDisk, TakesItsLinksDownInsteadOfKeepingAVerdictFromThem) {
 }
 
 TEST(ARouterWithAFullDisk, DoesNotHoldTheLinksThatItClosedAgainstItsNeighbours) {
-  const Arena arena =
-      with({.duration_s = 35}, {"{at_s: 2, disk_full: [m3], for_s: 10}", "{at_s: 25, crash: [m2], for_s: 3}"});
+  const Arena arena = with({.duration_s = 35}, {"{at_s: 2, disk_full: [m3], for_s: 10}", "{at_s: 3, pardon: [s6]}",
+                                                "{at_s: 25, crash: [m2], for_s: 3}"});
   sim::Simulation run(arena.scenario());
   run.run_until(11s);
-  EXPECT_EQ(run.router("m3")->status(Router::Detail::kBrief).state(), "failed");
+  const pb::Status status = run.router("m3")->status(Router::Detail::kBrief);
+  EXPECT_EQ(status.state(), "failed");
+  for (const pb::Neighbor& neighbor : status.neighbors()) EXPECT_EQ(neighbor.state(), "down");
   run.run_until(32s);
   EXPECT_THAT(run.router("m3")->status(Router::Detail::kBrief).exclusions(), IsEmpty());
 }

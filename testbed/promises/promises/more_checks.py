@@ -95,6 +95,8 @@ def bad_disk_is_safe(r):
         failing, up = metric(request, "tallymesh_disk_failing"), metric(request, "tallymesh_link_up")
         began = min(fault["t"] for fault in r.during(request["t"], request["t"], ["disk_full", "disk_hangs"]))
         needs_room = any(began < event["t"] < request["t"] - 3 for event in r.verdicts().values())
+        alarms = r.said("alarm", by=request["routers"][0], until=request["t"] - 1)  # for a verdict that only it has
+        needs_room |= any(event["t"] > began and "waits for the disk" in event["detail"] for event in alarms)
         yield failing == [1] and not (needs_room and any(up)), f"{request['routers'][0]} at {r.when(request['t'])}: disk_failing {failing}, links {up}"
     for request in r.requests("disk mended"):
         yield metric(request, "tallymesh_disk_failing") == [0], f"{request['routers'][0]} did not recover"
