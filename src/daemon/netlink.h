@@ -55,7 +55,7 @@ struct Origin {
   uint32_t mark = 0;
   unsigned device = 0;  // that it came in by, unless this host has sent it
   uint8_t tos = 0;
-  uint8_t protocol = 0;  // TCP or UDP, if ports are to count
+  uint8_t protocol = 0;  // TCP, UDP or ICMP, if it and the ports are to count
   uint16_t source_port = 0;
   uint16_t destination_port = 0;
   std::optional<uint32_t> user{};  // who owns the socket

@@ -22,10 +22,12 @@ struct NotedFamily {
   std::string_view
       without_ports;  // the last part of the key. If it were a whole field, nft would list it as another type
   std::string_view has_ports;
+  std::string_view dscp;  // amid fixed bits. nft would list a mask by its name, and could not load that
 };
 constexpr std::array<NotedFamily, 2> kNotedFamilies{
-    {{"ip", "ip saddr . ip daddr", "@nh,112,32", "ip protocol { tcp, udp } ip frag-off & 0x3fff == 0"},
-     {"ip6", "@nh,96,96", "@nh,288,32", "ip6 nexthdr { tcp, udp }"}}};
+    {{"ip", "ip saddr . ip daddr", "@nh,112,32", "ip protocol { tcp, udp } ip frag-off & 0x3fff == 0",
+      "@nh,0,16 | 0x3"},
+     {"ip6", "@nh,96,96", "@nh,288,32", "ip6 nexthdr { tcp, udp }", "@nh,0,16 | 0x3f"}}};
 
 // A map keeps its first value while it is renewed, so only a packet that agrees with it may renew it.
 constexpr std::string_view kSetsOfFact = R"(
@@ -53,14 +55,15 @@ constexpr std::string_view kRouted = R"(
     oif {tun} meta nfproto {nfproto} jump {ip}_header_as_routed
   }}
 )";
-// Ports and TOS are taken from the packet itself, if one from its source has just been routed with the same. What this
-// host sends may have been routed before it had its TOS.
+// That may have been another flow's packet. So the mark and DSCP are also noted as they are routed, for the flow and
+// for the pair of addresses. A flow that is translated afterwards shows other ports, and has only the pair's notes.
 constexpr std::string_view kRoutedHeader = R"(
-  set {ip}_routed_ports {{ typeof {ip} saddr . {ip} daddr . @th,0,32; {noted} }}
-  set {ip}_routed_tos {{ typeof {ip} saddr . {ip} daddr . @nh,0,16; {noted} }}
+  set {ip}_translated {{ typeof {key}; {noted} }}
+  chain {ip}_note_translation {{ update @{ip}_translated {{ {key} }} return; counter drop; }}
   chain {ip}_header_as_routed {{
-    iif != 0 update @{ip}_routed_tos {{ {ip} saddr . {ip} daddr . @nh,0,16 }}
-    {has_ports} update @{ip}_routed_ports {{ {ip} saddr . {ip} daddr . @th,0,32 }}
+    jump {ip}_pair_first_mark; jump {ip}_pair_first_dscp
+    {has_ports} jump {ip}_ports_first_mark
+    {has_ports} jump {ip}_ports_first_dscp
   }}
 )";
 constexpr std::string_view kCheckOfOrigin = R"(
@@ -111,6 +114,28 @@ std::string notes_under(const NotedFamily& family, const std::string& notes, con
   return rules + fmt::format("chain {} {{\n{}}}\n", notes, choice);
 }
 
+std::string notes_as_routed(const NotedFamily& family, const std::string& key, const std::string& pair) {
+  using fmt::arg;
+  struct Fact {
+    std::string_view name, type, value;
+  };
+  std::string rules = fmt::format(kRoutedHeader, arg("ip", family.ip), arg("has_ports", family.has_ports),
+                                  arg("key", key), arg("noted", kNotedOrigin));
+  for (const Fact& fact : {Fact{"first_mark", "meta mark", "meta mark"}, {"first_dscp", "@nh,0,16", family.dscp}}) {
+    const std::string mixed = fmt::format("{}_mixed_{}", family.ip, fact.name);
+    rules += fmt::format(kSetsOfFact, arg("ip", family.ip), arg("fact", fact.name), arg("key", key),
+                         arg("value", fact.type), arg("noted", kNotedOrigin));
+    rules += fmt::format("set {} {{ typeof {}; {} }}\n", mixed, key, kNotedOrigin);
+    for (const auto& [kind, under] : {std::pair{"ports", key}, {"pair", pair}}) {
+      const std::string chain = fmt::format("{}_{}_{}", family.ip, kind, fact.name);
+      rules += fmt::format("chain {}_doubt {{ update @{} {{ {} }} return; counter drop; }}\n", chain, mixed, under);
+      rules += fmt::format(kNoteOfFact, arg("chain", chain), arg("ip", family.ip), arg("fact", fact.name),
+                           arg("key", under), arg("value", fact.value), arg("doubt", chain + "_doubt"));
+    }
+  }
+  return rules;
+}
+
 std::string origin_rules(unsigned device, bool reads_connections) {
   using fmt::arg;
   const std::string tun = is_one_of({device});
@@ -126,8 +151,8 @@ std::string origin_rules(unsigned device, bool reads_connections) {
     add_sets("source", source);
     add_sets("mark", "meta mark");
     const std::string_view nfproto = family.ip == "ip" ? "ipv4" : "ipv6";
-    rules += fmt::format(kRoutedHeader, arg("ip", family.ip), arg("has_ports", family.has_ports),
-                         arg("noted", kNotedOrigin));
+    const std::string pair = fmt::format("{} . {}", family.addresses, family.without_ports);
+    rules += notes_as_routed(family, key, pair);
     for (const Sender& sender : kSenders) {
       add_sets(sender.by, sender.who);
       rules +=
@@ -136,8 +161,12 @@ std::string origin_rules(unsigned device, bool reads_connections) {
     }
     rules += fmt::format("set {}_doubt {{ typeof {}; {} }}\n", family.ip, key, kNotedOrigin);
     rules += notes_under(family, fmt::format("{}_ports", family.ip), key, reads_connections);
-    rules += notes_under(family, fmt::format("{}_pair", family.ip),
-                         fmt::format("{} . {}", family.addresses, family.without_ports), reads_connections);
+    rules += notes_under(family, fmt::format("{}_pair", family.ip), pair, reads_connections);
+    if (reads_connections) {
+      for (const std::string_view after_routing : {"original ct status snat", "reply ct status dnat"})
+        last +=
+            fmt::format("{} ct direction {} jump {}_note_translation\n", family.has_ports, after_routing, family.ip);
+    }
     last += fmt::format("meta nfproto {0} jump {1}_pair\n{2} jump {1}_ports\n", nfproto, family.ip, family.has_ports);
   }
   return rules +
@@ -154,6 +183,26 @@ Buffer key_of_origin(Bytes packet, bool is_ipv4, Bytes ports) {
   add(packet.subspan(12, is_ipv4 ? 8 : 12));
   add(ports.empty() ? packet.subspan(is_ipv4 ? 14 : 36, 4) : ports);
   return key;
+}
+
+// Its fixed header, as it was before translation.
+Buffer with_source(Bytes packet, Bytes source) {
+  const bool is_ipv4 = source.size() == 4;
+  Buffer header(packet.begin(), packet.begin() + (is_ipv4 ? sizeof(iphdr) : sizeof(ip6_hdr)));
+  std::ranges::copy(source, &header[is_ipv4 ? offsetof(iphdr, saddr) : offsetof(ip6_hdr, ip6_src)]);
+  return header;
+}
+
+// With its ports. False if it is not known what the rules saw.
+bool add_protocol(Origin& origin, Bytes packet, Bytes ports) {
+  const bool is_ipv4 = wire::is_ipv4(origin.source);
+  origin.protocol = packet[is_ipv4 ? offsetof(iphdr, protocol) : offsetof(ip6_hdr, ip6_nxt)];
+  // The rules take the type of this host's own ICMP for a port.
+  if (origin.protocol == (is_ipv4 ? int{IPPROTO_ICMP} : int{IPPROTO_ICMPV6})) return origin.device != 0;
+  if (ports.empty()) return false;
+  origin.source_port = ntohs(load<uint16_t>(ports.data()));
+  origin.destination_port = ntohs(load<uint16_t>(ports.data() + 2));
+  return true;
 }
 
 }  // namespace
@@ -188,29 +237,23 @@ std::optional<Origin> OriginLog::of(Bytes packet, const wire::IpHeader& header, 
   Origin origin{.source = header.source, .mark = load<uint32_t>(mark.data())};
   std::ranges::copy_backward(source, origin.source.end());
   if (!device.empty()) origin.device = ::if_nametoindex(std::string(as_text(device)).c_str());
-  const bool is_known = (device.empty() || origin.device != 0) && add_header(origin, packet, header, ports, wanted);
-  return is_known ? std::optional(origin) : std::nullopt;
+  if (!device.empty() && origin.device == 0) return std::nullopt;
+
+  const bool has_own_ports = !ports.empty() && table_.has(family + "translated", key) == false;
+  const Buffer first_key = key_of_origin(with_source(packet, source), is_ipv4, has_own_ports ? ports : Bytes());
+  if (as_routed(family, "first_mark", first_key) != mark) return std::nullopt;
+  if (wanted.ports && !add_protocol(origin, packet, has_own_ports ? ports : Bytes())) return std::nullopt;
+  if (!wanted.tos) return origin;
+  const Buffer dscp = as_routed(family, "first_dscp", first_key);
+  // What this host sends may have been routed before it had its TOS.
+  if (origin.device == 0 || dscp.size() < 2) return std::nullopt;
+  origin.tos = (is_ipv4 ? dscp[1] : dscp[0] << 4 | dscp[1] >> 4) & IPTOS_DSCP_MASK;
+  return origin;
 }
 
-bool OriginLog::add_header(Origin& origin, Bytes packet, const wire::IpHeader& header, Bytes ports,
-                           Wanted wanted) const {
-  const bool is_ipv4 = wire::is_ipv4(header.source);
-  const auto was_routed_with = [&](const std::string& set, Bytes last) {
-    Buffer key;
-    for (const Bytes part :
-         {Bytes(origin.source).last(is_ipv4 ? 4 : 16), Bytes(header.destination).last(is_ipv4 ? 4 : 16), last})
-      key.insert(key.end(), part.begin(), part.end());
-    return table_.has((is_ipv4 ? "ip_routed_" : "ip6_routed_") + set, key) == true;
-  };
-  if (wanted.ports) {
-    if (ports.empty() || !was_routed_with("ports", ports)) return false;
-    origin.protocol = packet[is_ipv4 ? offsetof(iphdr, protocol) : offsetof(ip6_hdr, ip6_nxt)];
-    origin.source_port = ntohs(load<uint16_t>(ports.data()));
-    origin.destination_port = ntohs(load<uint16_t>(ports.data() + 2));
-  }
-  if (!wanted.tos) return true;
-  origin.tos = (is_ipv4 ? packet[1] : packet[0] << 4 | packet[1] >> 4) & IPTOS_DSCP_MASK;
-  return origin.device != 0 && was_routed_with("tos", std::array<uint8_t, 4>{packet[0], packet[1]});
+Buffer OriginLog::as_routed(const std::string& family, const std::string& fact, const Buffer& key) const {
+  const Buffer value = table_.value(family + fact, key).value_or(Buffer());
+  return table_.has(family + "mixed_" + fact, key) == false ? value : Buffer();
 }
 
 }  // namespace tallymesh

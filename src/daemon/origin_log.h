@@ -27,11 +27,12 @@ class OriginLog {
   void keep(bool is_wanted);
 
   // For another thread; it never waits. The packet was routed after `since`, and less than a second ago. Empty if its
-  // origin was not noted, or packets that look alike have had several, or what is wanted has changed since.
+  // origin was not noted, or packets that look alike have had several, or what is wanted cannot be told.
   std::optional<Origin> of(Bytes packet, const wire::IpHeader& header, Bytes ports, Wanted wanted, Instant since) const;
 
  private:
-  bool add_header(Origin& origin, Bytes packet, const wire::IpHeader& header, Bytes ports, Wanted wanted) const;
+  // Empty if packets with that key have been routed with several values.
+  Buffer as_routed(const std::string& family, const std::string& fact, const Buffer& key) const;
 
   unsigned device_;
   LockedTable table_;
