@@ -15,3 +15,5 @@
 **Cost.** The folder reads its pardons when it is opened.
 
 The tester's script asks three routers, and so now stops at [another refusal](rotation-spoils-old-evidence.md). It holds when it asks all.
+
+A second reader ran it both ways. The refusal changes nothing, names the routers to ask, and is what the guide says.

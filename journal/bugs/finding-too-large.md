@@ -26,3 +26,5 @@ Beyond the limits each router raises an alarm.
 
 The test process reached 2 GB, and a neighbour could send pieces without end. So it was not kept.
 Findings that only refer to their accusations would save the memory, but were not built. The time would stay, as it hardly depends on the certificates' size.
+
+A second reader checked the changed test.

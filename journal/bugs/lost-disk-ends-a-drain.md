@@ -23,3 +23,5 @@ For drains, then, no fix is left.
 
 Counts and the record of harm would need a copy elsewhere; Prometheus has one of the counts if it scrapes them. No copy can hold what a router counts while it is cut off, as forwarding never waits.
 The rest could be copied to neighbours, sealed against them, at up to 64 MB for each copy. That is a new protocol, and was not tried.
+
+A second reader checked the changed tests, and found [neighbors-drain-of-another-mesh](neighbors-drain-of-another-mesh.md) and [thiefs-drain-outbids-an-undo](thiefs-drain-outbids-an-undo.md).

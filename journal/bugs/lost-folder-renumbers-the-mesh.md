@@ -13,3 +13,5 @@
 **Test.** `test_incomplete_folder.py -k no_new_ids`. A test in `test_operators_files.py` that deleted a linked router's folder now demands the refusal, and takes the way that it names.
 
 **Cost.** To make a new router under a name in use, run `keygen` once without it first.
+
+A second reader checked the changed test, and followed the guide from a lost folder to a new router and two more rotations.

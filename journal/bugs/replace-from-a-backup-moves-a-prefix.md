@@ -33,3 +33,5 @@ It costs 34 bytes in a pardon, and that flag where a key and its terms change to
 | all restarted | all | passed |
 
 Routers keep certificates in memory, so one restart defeats the check, and leaves them with different maps. It was not kept. To store them would not help a router with an empty disk.
+
+A second reader checked that the former expected failure now demands the refusal, and that nothing was handed over.

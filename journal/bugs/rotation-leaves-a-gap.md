@@ -27,3 +27,5 @@ A router also notes which neighbours have passed on something that it refused. A
 A wiped router receives the same bytes in both, from any number of correct neighbours. So to believe more than `f` of them, which this page once called sound, would let the retired key convict a correct router. To steer round x would likewise let that key choose routes. Only the operator can tell the two apart, and `tally key keep` is that word.
 
 **Test.** In `test_own_keys.py`, `-k if_a_later_one_is_kept` fails without the second fix. `test_a_wiped_router_does_not_run_without_a_conviction_that_the_rotation_has_left_out` is expected to fail: its convict is now off, and the others have restarted. Those beside it test the first fix, and so does `test_it_keeps_a_certificate_that_only_evidence_holds_for_a_wiped_router` in `test_rotation.py`.
+
+A second reader checked the changed set-up: its assertions are the same, and the earlier case is now a test that passes.

@@ -1,7 +1,9 @@
 """What only one router has stored, after that router has lost its disk."""
 
+import contextlib
 import shutil
 import signal
+import sqlite3
 from pathlib import Path
 
 import pytest
@@ -9,6 +11,7 @@ from known_bug import known_bug
 from labs import tally, wait_until
 from namespaces import eventually, needs_root
 from plain_mesh import Mesh, ask
+from small_mesh import Signer, forge
 from test_host_addresses import filter_input
 from test_resume import Line, line  # noqa: F401
 
@@ -155,6 +158,62 @@ def test_one_neighbour_with_the_word_of_a_dead_key_drains_no_router(line: Line) 
     for name in "ac":
         line.start(name)
     give_b_a_new_key_and_disk(line)
+    assert not line.status("b")["drain_lasts"]
+
+
+def start_a_with_an_empty_b(line: Line) -> None:  # noqa: F811
+    for name in "ab":
+        line.switch_off(name)
+    shutil.rmtree(line.folder / "b")
+    for name in "ab":
+        line.install(name)
+    wait_until(lambda: line.status("b")["links_up"] == 1, 60)
+
+
+def test_a_disk_keeps_a_neighbours_drain_for_its_own_mesh_only(line: Line) -> None:  # noqa: F811
+    line.bring_up("ab")
+    drain_b(line, heard_by="a")
+    shutil.move(line.keys, line.folder / "first")
+    line.certify("ab")
+    tally("keygen", "--replace", "b", "--out", line.keys)
+    start_a_with_an_empty_b(line)
+    assert not line.status("b")["drain_lasts"]
+    drain_b(line, heard_by="a")
+    shutil.rmtree(line.keys)
+    shutil.move(line.folder / "first", line.keys)
+    start_a_with_an_empty_b(line)
+    assert line.status("b")["drain_lasts"]
+
+
+def have_a_keep_a_drain_with_the_highest_version(line: Line) -> None:  # noqa: F811
+    """As if a thief of b's key had advertised it."""
+    with contextlib.closing(sqlite3.connect(line.folder / "a/state/store.db")) as store, store:
+        (key, value), = [one for one in store.execute("SELECT * FROM entries") if b"neighbors-drains" in one[0]]
+        kept = forge.pb.NeighborsDrains.FromString(value)
+        says = forge.pb.Advertisement.FromString(kept.advertisement.body)
+        kept.version = says.drains_version = 2**64 - 1
+        kept.advertisement.CopyFrom(forge.sign(says, Signer(line.folder / "b").key))
+        store.execute("DELETE FROM sums WHERE key = ?", (key,))
+        store.execute("UPDATE entries SET value = ? WHERE key = ?", (kept.SerializeToString(), key))
+
+
+def test_a_stolen_key_gives_no_drain_that_outlasts_its_pardon_and_an_undo(line: Line) -> None:  # noqa: F811
+    def restart_b() -> None:
+        line.install("b")
+        wait_until(lambda: line.status("b")["links_up"] == 1, 60)
+
+    line.bring_up("ab")
+    drain_b(line, heard_by="a")
+    line.kill("a")
+    have_a_keep_a_drain_with_the_highest_version(line)
+    line.start("a")
+    restart_b()
+    tally("drain", "--keep", *line.sockets("b"))  # which returns once all is on its disk
+    tally("keygen", "--replace", "b", "--out", line.keys)
+    assert ask(line.socket("a"), "pardon", pardon=(line.keys / "pardons/b-2.pardon").read_bytes().hex()) == {}
+    restart_b()
+    tally("drain", "--undo", *line.sockets("b"))
+    restart_b()
     assert not line.status("b")["drain_lasts"]
 
 

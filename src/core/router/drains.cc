@@ -7,6 +7,7 @@ namespace {
 
 const std::string kDrainsKey = std::string(verdict::Ledger::kAsideKeys) + "drains";
 const std::string kOwnerKey = std::string(verdict::Ledger::kAsideKeys) + "owner-of-drains";
+constexpr int64_t kMostMsAhead = int64_t{1} << 50;  // far more than any clock is wrong by
 
 }  // namespace
 
@@ -34,6 +35,8 @@ void Drains::claim() {
 void Drains::recall(RouterId from, const pb::Signed& advertisement) {
   const auto says = wire::peek<pb::Advertisement>(advertisement);
   if (!says || says->drains_version() <= found_version_ || BootId{says->boot()} == self_.boot) return;
+  // A thief of the key could choose the highest, which no undo would outbid, not even under the next key.
+  if (std::cmp_greater(says->drains_version(), (clock_.mesh().time_since_epoch() / 1ms) + kMostMsAhead)) return;
   pb::KeptDrains kept;
   kept.set_version(says->drains_version());
   kept.set_router(says->drain_lasts());

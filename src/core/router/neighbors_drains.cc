@@ -3,13 +3,12 @@
 #include <fmt/format.h>
 
 namespace tallymesh {
-namespace {
 
-std::string key_of_drains(RouterId neighbor) {
-  return fmt::format("{}neighbors-drains/{}", verdict::Ledger::kAsideKeys, number(neighbor));
+// With the mesh, as the disk may have been in another, where some other router has that id.
+std::string NeighborsDrains::key_of_drains(RouterId neighbor) const {
+  return fmt::format("{}neighbors-drains/{:02x}/{}", verdict::Ledger::kAsideKeys,
+                     fmt::join(self_.operator_key.first(), ""), number(neighbor));
 }
-
-}  // namespace
 
 void NeighborsDrains::load(const std::map<std::string, std::string>& stored) {
   for (const auto& link : links_.all()) {

@@ -8,8 +8,8 @@ namespace tallymesh {
 
 class NeighborsDrains {
  public:
-  NeighborsDrains(const Clock& clock, const link::Links& links, verdict::Ledger& ledger)
-      : clock_(clock), links_(links), ledger_(ledger) {}
+  NeighborsDrains(const wire::Self& self, const Clock& clock, const link::Links& links, verdict::Ledger& ledger)
+      : self_(self), clock_(clock), links_(links), ledger_(ledger) {}
 
   void load(const std::map<std::string, std::string>& stored);
   // The caller has checked it, and that its key is alive.
@@ -23,6 +23,9 @@ class NeighborsDrains {
     Budget writes{1, 4};  // a liar can raise the version in every advertisement
   };
 
+  std::string key_of_drains(RouterId neighbor) const;
+
+  const wire::Self& self_;
   const Clock& clock_;
   const link::Links& links_;
   verdict::Ledger& ledger_;
