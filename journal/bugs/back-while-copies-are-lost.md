@@ -23,4 +23,7 @@ On that one, seed 44, the primary route itself came to cross the dropper again. 
 **Test.** The test above, which a second reader found the same as at 81ef34d0, and `Steering.TrafficThatStarvesKeepsOffASuspectThatStillHarmsCopiesUnlessItsOwnWayHardlyDelivers`.
 
 **Cost.** Beside a wire that is truly bad, traffic on a full detour waits for as long as copies are lost there. It used to try the wire in the seconds before its verdict.
-With this and the other changes to steering that came with it, `fuzz-62` starves a stream on 2 seeds of 99, against none before. That may be chance, and was not traced.
+
+**Second reader.** The commit makes [starving-streams](starving-streams.md) more frequent. In `fuzz-62` a stream is out for 6 s on 12 seeds of 400, against 1 with 2e3519c3, and 3 with only this commit undone.
+The cause is its other rule, which [keeps traffic off what its own ingress has seen to be lossy](back-to-the-excluded.md). Without that rule 11 of those 12 seeds hold, and 3 of the 400 fail. But `fuzz-85` then starves a stream on seed 4.
+Without the rule above, 11 of the 12 still fail.

@@ -17,7 +17,8 @@ A shorter run was weighed against the logged debits of 640 processes: 3 sound se
 
 **Thin segments.** A saved-up summary has a count for each interval. It counts for as many of its last intervals as have *each* lost 1%, so one stall still stands for one.
 `...OnAThinSegment` now has its verdict within the minute, and `ALossJudge.CountsASavedUpSummaryForAsManyOfItsLastIntervalsAsHaveEachLost` shows the rule.
-With a prototype, a sound router that stalled for 29 to 44 s, at 10 to 100 packets a second, got the same verdicts as without it in 21 runs. It has not been run as real processes, and a dropper that calls itself `congested` late was not tried.
+With a prototype, a sound router that stalled for 29 to 44 s, at 10 to 100 packets a second, got the same verdicts as without it in 21 runs. A dropper that calls itself `congested` late was not tried.
+A second reader paused sound routers of a route of 5 to 100 packets a second again and again, for up to 44 s. There was no verdict in 122 simulated runs, or in 3 on real processes.
 
 **Test.** `ADropperThatBlamesItsWire.IsExcludedByAJudgeThatIsShortOfCpu` had no verdict in 82 s, and now has one within the minute. So has `ASilentDropper.IsExcludedByAJudgeThatIsShortOfCpu`, and `ADropperWhoseJudgeKeepsPausing.IsExcludedWithinAMinuteIfItGoesOn`. `IsExcludedThoughItStopsAfterHalfAMinute` is expected to fail.
 
