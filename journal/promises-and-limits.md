@@ -38,7 +38,7 @@ The stronger promise stands. A caveat is a limit only with a reason why no progr
 | W5 | At most `f` in all | Limit: the proof of W1. Without a bound, no number of witnesses is enough |  |  |
 | W6 | Failures are only failed links | Bug | [collapse-at-640](bugs/collapse-at-640.md), [cuts-are-lossy](bugs/cuts-are-lossy.md), [snapshot-is-lossy](bugs/snapshot-is-lossy.md) | [hub-of-crashers](bugs/hub-of-crashers.md), [unstable-after-a-step](bugs/unstable-after-a-step.md) |
 | W7 | Congestion excludes nothing | Bug | [uncertified-link](bugs/uncertified-link.md), [overcertified-link](bugs/overcertified-link.md), [thin-links-are-lossy](bugs/thin-links-are-lossy.md), [repeated-floods](bugs/repeated-floods.md) |  |
-| W8, W10 | 2% for 30 s, also with lulls | Bug | [every-allowance](bugs/every-allowance.md), [rare-blackouts](bugs/rare-blackouts.md), [late-verdicts](bugs/late-verdicts.md), [lagging-judge](bugs/lagging-judge.md) |  |
+| W8, W10 | 2% for 30 s, also with lulls | Bug | [every-allowance](bugs/every-allowance.md), [rare-blackouts](bugs/rare-blackouts.md), [late-verdicts](bugs/late-verdicts.md), [lagging-judge](bugs/lagging-judge.md), [late-second-harm](bugs/late-second-harm.md) |  |
 | W9, W35 | One that pleads congestion | Bug | [congestion-excuse](bugs/congestion-excuse.md), [large-victim-stays](bugs/large-victim-stays.md) |  |
 | W11 | A damaged log | Bug |  | [blame-in-the-log](bugs/blame-in-the-log.md) |
 | W12 | Agreement on epochs | Bug | [slower-than-delta](bugs/slower-than-delta.md), [late-author](bugs/late-author.md) |  |
