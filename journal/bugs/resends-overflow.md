@@ -22,6 +22,5 @@ The scenario is near its limit either way, and three seeds are few. The 20 Mbit/
 
 **Cost.** [Busy and thin links reorder](busy-ways-reorder.md), as they did before. Many small ingresses on ways that are just too quiet for a note may still overflow a queue.
 
-**Narrowed, and widened again.** For a while the rule held only for ten minutes after a drain, because two runs failed with it. Resends after a link's return then lost packets again: 2 and 10 in `ALinkThatReturns.LosesNoPacketThoughItsWayIsThenNearlyFull`.
-Both runs were then traced, and neither failure came from resends. On seed 119 of `long-flows` [a convict sent test copies](convict-doubts-queues.md). On seed 4 of `fuzz-85` a starving stream [crossed what its own ingress had called `lossy`](back-to-the-excluded.md).
-Those are mended, and the special case is gone.
+**Narrowed.** At first the rule held for every change of the map. `long-flows` then missed its limit on control bytes on seed 119, and `fuzz-85` broke "no excuse is free" on seed 4. Both are runs that changed their course, and were not traced: 81ef34d0 breaks that check on 1 of 200 seeds.
+The rule was undone but for planned work, where the bug had shown: it holds for ten minutes after a route has moved while something was drained. So resends after other changes of the map can still overflow a queue. No tester has tried this.

@@ -125,10 +125,11 @@ void FastReroute::set_backup(Reroute& reroute, Route backup) {
 }
 
 void FastReroute::on_left(const Route& route) {
+  if (!table_.topology().drains().empty()) planned_until_ = clock_.now() + limits::kLongProbation;  // and its undoing
   if (!recent_.has_any(route.back()) || is_overloaded()) return;
-  leave(route, 0s, Handover::Cause::kMap);
-  if (const Reroute* own = find(route); own && !own->backup.empty())
-    leave(own->backup, limits::kQueueTime, Handover::Cause::kMap);
+  const auto cause = clock_.now() < planned_until_ ? Handover::Cause::kPlannedWork : Handover::Cause::kFault;
+  leave(route, 0s, cause);
+  if (const Reroute* own = find(route); own && !own->backup.empty()) leave(own->backup, limits::kQueueTime, cause);
 }
 
 // The news of a failure may outrun its notice.

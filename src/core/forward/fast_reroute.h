@@ -60,7 +60,7 @@ class FastReroute {
   void check_backup(Reroute& reroute);
   void set_backup(Reroute& reroute, Route backup);
   void on_left(const Route& route);
-  void leave(const Route& way, Duration queueing, Handover::Cause cause = Handover::Cause::kNotice);
+  void leave(const Route& way, Duration queueing, Handover::Cause cause = Handover::Cause::kFault);
   Reroute* find(const Route& route);
   bool is_overloaded() const { return links_.overload().has(link::kLagging | link::kShared); }
   Route find_backup(const Reroute& reroute);
@@ -89,6 +89,7 @@ class FastReroute {
   uint64_t tree_revision_ = 0;  // of the route table; 0 if there has been a new silence since
   Budget trees_{10, 4};
   Budget searches_{10, 8};  // for egresses that have suspects
+  Instant planned_until_ = Instant::never();
 };
 
 }  // namespace tallymesh::forward

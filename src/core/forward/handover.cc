@@ -78,7 +78,7 @@ void Handover::repeat_on(const Route& way, std::span<Kept* const> packets, std::
 }
 
 // A thinner way on which they do not fit may have too little room even for the packets to come, as one that is full
-// has. A change of the map moves every ingress at once, and has no ration. So its repeats need room to be through
+// has. Planned work moves every ingress at once, and has no ration. So its repeats need room to be through
 // before a queue takes them for congestion, and the way that is left must not be busy.
 bool Handover::is_worth_it(const Route& way, double bytes, std::span<const Left> left) const {
   const steer::Prices& prices = steering_.prices();
@@ -86,7 +86,7 @@ bool Handover::is_worth_it(const Route& way, double bytes, std::span<const Left>
   const auto is_wider = [&](const Left& one) { return queue_bytes(topology_, one.way) > room; };
   const auto is_full = [&](RouterId a, RouterId b) { return prices.is_congested(link_between(a, b)); };
   if ((bytes > room && std::ranges::any_of(left, is_wider)) || any_hop(way, is_full)) return false;
-  if (std::ranges::count(left, Cause::kNotice, &Left::cause) > 0) return true;
+  if (std::ranges::count(left, Cause::kFault, &Left::cause) > 0) return true;
   const auto is_quiet = [&](const Left& one) { return prices.has_room(one.way, 0, {}); };
   return routing::narrowest(topology_, way) >= kLeastRoomyBps &&
          prices.has_room(way, 8 * bytes / seconds(limits::kStandingTime), {}) && std::ranges::all_of(left, is_quiet);

@@ -10,7 +10,7 @@ namespace tallymesh::forward {
 
 class Handover {
  public:
-  enum class Cause : uint8_t { kNotice, kMap };
+  enum class Cause : uint8_t { kFault, kPlannedWork };
   using Send = std::function<void(const Route& route, const RecentPackets::Repeats& repeats)>;
   // Of the bucket's next packet; empty if there is none. It may call leave().
   using WayOf = std::function<Route(RouterId egress, tally::BucketId bucket)>;
