@@ -10,6 +10,6 @@
 
 **Cause.** Traced only in the event logs. One of the two routers that stayed up steps to the three as soon as they have caught up, which takes down its link to the other.
 That one, the egress, steps 1.9 s later. Until then none of its links is in use.
-[The fix for a like run](loss-with-no-attacker.md) covers only routers that have just started.
+[The attempt on a like run](loss-with-no-attacker.md) covered only routers that have just started.
 
 **Test.** `ARouterWithTheRightTime.GetsItsStreamsThreeSecondsAfterMostOthersRestartWithClocksAhead` is expected to fail.

@@ -1,6 +1,6 @@
 # late-second-harm: a dropper whose victims leave is free to harm the next
 
-**State:** not reached.
+**State:** tried and failed.
 **Known issue:** A compromised router that drops all of a thin stream and pleads congestion is left within seconds but not excluded, so it can harm another ingress's stream half a minute later.
 
 **How it showed.** Random runs 957825291 and 957828032 failed the check that lasting harm is excluded. Their second harm was only two packets and one, and a tester could not repeat either in the lab.
@@ -9,6 +9,10 @@ If the attacker pleads a bad wire it is excluded after 9 s, and if it is silent 
 
 The attacker destroys all that crosses it, but nothing crosses it for most of the 30 s. A tester therefore thinks the check stricter than promise 2. The check stands.
 
-**Cause.** Not traced. The first victim's leaving tells no other ingress to keep off.
+**Cause.** A router that drops everything lets no report be drawn, so the victim leaves within 2 s for missing reports. The traces find only overflow, and missing reports begin no test copies, since full links lose reports too.
+So the segment carries nothing more, and one interval's overflow is allowed as a burst.
+
+**Tried.** [Missing reports begin test copies](late-second-harm.patch) if the route's last report named no overflow. The segment is then `lossy` 9 s after the first harm, and the test below passes.
+But a dropper of all transit traffic then kept a thin route for 32.5 s in `ADropperOfAllTransitTrafficThatBlamesItsWire`, where 30 are allowed. That is one seed, and was not traced. The change was undone.
 
 **Test.** `ADropperThatPleadsCongestion.IsExcludedWhenItFindsASecondVictimHalfAMinuteAfterTheFirstHasLeft` is expected to fail. The other run, whose attacker restarts twice and is excluded after 68 s, has no test of its own.

@@ -32,14 +32,4 @@ So the delay would have to be certified. That was not tried.
 
 **Cost.** A busy long link fails sooner in a short blackout: it outlasts one of a round trip and about 0.2 s. On wires of 80 to 300 ms that lose 5 to 20%, in bursts too, links failed once in 81 simulations, where they failed 73 times before this fix and [the measuring](satellite-link-flaps.md).
 
-A second reader measured that cost against a build without the fix. It is largest from 61 to about 170 ms, where links used to outlast more. Each cut below is longer than the dead time.
-
-| one link, with no way round it | runs | before | now |
-|---|---|---|---|
-| 100 ms, one way cut for 0.6 s | 3, real processes | stays up, and delivers all after 0.6 s | fails each time, and delivers nothing for 1.3 s |
-| 125 ms, cut for 0.55 s four times | 8, simulated | no failure | 22 failures, and 7.5% of the packets lost |
-| 65 ms, `dead_time_ms: 50`, 20 packets a second, 1% wire loss in bursts of 30 | 8, real processes | 2 failures, no verdict | 9 failures, 3 `unstable` |
-| the same at 65 and 100 ms | 80, simulated | 28 failures, 10 `unstable` | 80 failures, 24 `unstable` |
-
-So with the shortest dead time, the fix makes `unstable` likelier on a wire that loses in bursts. A link of 5 ms gets that verdict still more often there, with or without the fix. With `dead_time_ms: 100` the verdicts did not rise. No test covers this.
-At the default, cuts of one direction for 0.7 to 0.85 s at 200 to 260 ms gave 5 verdicts in 120 simulations, where they gave 11. Simulated droppers behind links of 70 to 300 ms were excluded as soon as before, under every cover.
+That cost is [a bug of its own](short-cut-fails-a-long-link.md).

@@ -23,11 +23,10 @@ A record would need a file of its own, on a disk that overlaps syncs. That was n
 |---|---|---|---|
 | unchanged | 1 | 5 | 3.6 s |
 | [the count of commits is synced on another thread](slow-commit-drops-links.patch) | 0 | 6 | 3.4 s |
-| [a record's whole wait is counted](slow-commit-drops-links-whole-wait.patch) | 4 | 0 | 2.3 s |
+| [a record's whole wait is counted](slow-disk-holds-a-verdict.patch) | 4 | 0 | 2.3 s |
 
 The first patch takes one sync out of a record's way, but the test below still fails with it.
 
-**The 2 s are also not kept.** `Store::is_overdue` begins its count again at any commit, even one that does not hold the record. So a router can hold a verdict for nearly 4 s with its links up, and
-[the routers behind it count as partitioned](slower-than-delta.md). We did not check whether they then sealed different sets. The second patch mends that, at the price of more links that go down. It has had no other test.
+The runs also showed that [the 2 s are not kept](slow-disk-holds-a-verdict.md).
 
 **Test.** `test_a_disk_that_is_only_slow_takes_no_link_down_while_a_verdict_waits` in `test_failing_disks.py` is expected to fail.

@@ -7,8 +7,10 @@
 #include <csignal>
 #include <fstream>
 #include <future>
+#include <semaphore>
 
 #include "daemon/sync_count.h"
+#include "known_bug.h"
 #include "temp_folder.h"
 
 namespace tallymesh {
@@ -451,6 +453,40 @@ TEST_F(DatabaseTest, AWriteIsOverdueAfterTwoSecondsInWhichTheProcessRan) {
   for (; now < Instant(66s); now += 10ms) ASSERT_FALSE(store.is_overdue(now));
   for (; now < Instant(67s); now += 10ms) store.is_overdue(now);
   EXPECT_TRUE(store.is_overdue(now));
+}
+
+// While it is shut, each commit says that it has come, and waits to be let through.
+struct Gate {
+  std::atomic<bool> is_shut = false;
+  std::counting_semaphore<> come{0};
+  std::counting_semaphore<> passes{0};
+} gate;
+
+int put_commits_behind_the_gate(sqlite3* connection, char** /*error*/, const sqlite3_api_routines* /*api*/) {
+  const auto wait = [](void*) {
+    if (gate.is_shut) gate.come.release(), gate.passes.acquire();
+    return 0;
+  };
+  sqlite3_commit_hook(connection, wait, nullptr);
+  return SQLITE_OK;
+}
+
+TEST_F(DatabaseTest, ARecordIsOverdueAlsoIfItHasWaitedThroughAnEarlierCommit) {
+  sqlite3_auto_extension(reinterpret_cast<void (*)()>(put_commits_behind_the_gate));
+  Store store(std::make_unique<Database>(folder.path()), {[](uint64_t) {}, [](const std::string&) {}});
+  sqlite3_reset_auto_extension();
+  gate.is_shut = true;
+  store.write(1, "a", "a");
+  gate.come.acquire();
+  store.write(2, "pardon/1.1", "1");
+  Instant now(0s);
+  for (; now < Instant(1500ms); now += 10ms) EXPECT_FALSE(store.is_overdue(now));
+  while (store.stored_ticket() < 1) gate.passes.release(), gate.come.acquire();
+  for (; now < Instant(3s); now += 10ms) store.is_overdue(now);
+  const bool is_overdue = store.is_overdue(now);
+  gate.is_shut = false;
+  gate.passes.release();
+  known_bug("slow-disk-holds-a-verdict", [&] { EXPECT_TRUE(is_overdue); });
 }
 
 }  // namespace

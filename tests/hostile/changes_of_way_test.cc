@@ -109,7 +109,7 @@ TEST(ADrain, ReordersNoFlowAsItBeginsOrEnds) {
 }
 
 // Both ways are 85% full when in use.
-Outcome drain_a_busy_way(int ingresses, int way_ms, int detour_ms) {
+Outcome change_a_busy_way(std::string_view event, int ingresses, int way_ms, int detour_ms) {
   Sketch map;
   map.line({"m", "near", "z"}, fmt::format("cost: 1, delay_ms: {}, capacity_mbps: 25", way_ms / 2));
   map.line({"m", "r", "z"}, fmt::format("cost: 10, delay_ms: {}, capacity_mbps: 25", detour_ms / 2));
@@ -121,14 +121,23 @@ Outcome drain_a_busy_way(int ingresses, int way_ms, int detour_ms) {
   }
   constexpr auto kRest = R"(
 duration_s: 10
-events: [{{at_s: 4, drain: [near], for_s: 3}}]
+events: [{}]
 traffic: {{pps_per_router: 0, streams: [{}]}})";
-  return Outcome(sim::Simulation(map.scenario(1, fmt::format(kRest, fmt::join(all, ", ")))).finish());
+  return Outcome(sim::Simulation(map.scenario(1, fmt::format(kRest, event, fmt::join(all, ", ")))).finish());
+}
+
+Outcome drain_a_busy_way(int ingresses, int way_ms, int detour_ms) {
+  return change_a_busy_way("{at_s: 4, drain: [near], for_s: 3}", ingresses, way_ms, detour_ms);
 }
 
 // Resends would stand in the detour's queue for long enough to be taken for congestion.
 TEST(ADrain, LosesNoPacketThoughItsDetourIsNearlyFull) {
   for (const int ingresses : {1, 6}) EXPECT_EQ(drain_a_busy_way(ingresses, 40, 50).loss_since(0), 0) << ingresses;
+}
+
+TEST(ALinkThatReturns, LosesNoPacketThoughItsWayIsThenNearlyFull) {
+  const Outcome outcome = change_a_busy_way("{at_s: 1, cut: [[near, z]], for_s: 4}", 6, 40, 50);
+  known_bug("resends-overflow", [&] { EXPECT_EQ(outcome.loss_since(4), 0); });
 }
 
 TEST(ADrain, ReordersNoFlowThoughItsDetourIsNearlyFull) {

@@ -65,6 +65,11 @@ TEST(OneCutOfOneWayOfALongLink, GivesNoVerdict) {
   for (const int delay_ms : {110, 140, 200}) EXPECT_THAT(verdicts_after_one_cut(delay_ms), IsEmpty()) << delay_ms;
 }
 
+TEST(AShortCutOfOneWayOfALongLink, DoesNotFailIt) {
+  const Outcome outcome = play(over_a_link_of(100, 200, "{at_s: 8, cut: [[a, b]], one_way: true, for_s: 0.6}"));
+  known_bug("short-cut-fails-a-long-link", [&] { EXPECT_EQ(outcome.failures_of_correct_links(), 0); });
+}
+
 TEST(OneCutOfOneWayOfASatelliteLink, GivesNoVerdict) {
   const auto verdicts = verdicts_after_one_cut(350);
   known_bug("long-link-one-cut", [&] { EXPECT_THAT(verdicts, IsEmpty()); });
