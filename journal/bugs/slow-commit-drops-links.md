@@ -23,10 +23,10 @@ A record would need a file of its own, on a disk that overlaps syncs. That was n
 |---|---|---|---|
 | unchanged | 1 | 5 | 3.6 s |
 | [the count of commits is synced on another thread](slow-commit-drops-links.patch) | 0 | 6 | 3.4 s |
-| [a record's whole wait is counted](slow-disk-holds-a-verdict.patch) | 4 | 0 | 2.3 s |
+| [a record's whole wait is counted](slow-disk-holds-a-verdict.md) | 4 | 0 | 2.3 s |
 
 The first patch takes one sync out of a record's way, but the test below still fails with it.
 
-The runs also showed that [the 2 s are not kept](slow-disk-holds-a-verdict.md).
+The runs also showed that [the 2 s were not kept](slow-disk-holds-a-verdict.md). That is mended, so the last row is today's.
 
 **Test.** `test_a_disk_that_is_only_slow_takes_no_link_down_while_a_verdict_waits` in `test_failing_disks.py` is expected to fail.

@@ -43,8 +43,10 @@ bool Store::is_overdue(Instant now) {
   const bool has_synced = std::exchange(syncs_when_asked_, syncs) != syncs;
   const Duration passed = std::min(now - std::exchange(asked_, now), kLongestTurn);
   silence_ = stored < last_ticket_ && !has_committed && !has_synced ? silence_ + passed : 0us;
-  records_wait_ = stored < last_record_ticket_ && !has_committed ? records_wait_ + passed : 0us;
-  return std::max(silence_, records_wait_) > kPatience;
+  ran_ += passed;
+  records_since_.try_emplace(last_record_ticket_, ran_);
+  records_since_.erase(records_since_.begin(), records_since_.upper_bound(stored));
+  return silence_ > kPatience || (!records_since_.empty() && ran_ - records_since_.begin()->second > kPatience);
 }
 
 bool Store::await_records(Duration most) {

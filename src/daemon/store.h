@@ -4,6 +4,7 @@
 
 #include <condition_variable>
 #include <functional>
+#include <map>
 #include <mutex>
 #include <thread>
 
@@ -25,7 +26,7 @@ class Store {
 
   void write(uint64_t ticket, const std::string& key, const std::string& value);
 
-  // Whether one sync is taking too long, or a whole commit while a record waits, which others need. Ask in every turn.
+  // Whether one sync is taking too long, or the whole wait of a record, which others need. Ask in every turn.
   bool is_overdue(Instant now);
   // Durable, though the callback may not have run yet.
   uint64_t stored_ticket() const { return stored_ticket_; }
@@ -60,7 +61,8 @@ class Store {
   uint64_t syncs_when_asked_ = 0;
   Instant asked_;
   Duration silence_{};
-  Duration records_wait_{};
+  Duration ran_{};
+  std::map<uint64_t, Duration> records_since_;  // by ticket: what `ran_` was when each began to wait
 
   std::jthread thread_;
 };

@@ -7,10 +7,8 @@
 #include <csignal>
 #include <fstream>
 #include <future>
-#include <semaphore>
 
 #include "daemon/sync_count.h"
-#include "known_bug.h"
 #include "temp_folder.h"
 
 namespace tallymesh {
@@ -455,16 +453,12 @@ TEST_F(DatabaseTest, AWriteIsOverdueAfterTwoSecondsInWhichTheProcessRan) {
   EXPECT_TRUE(store.is_overdue(now));
 }
 
-// While it is shut, each commit says that it has come, and waits to be let through.
-struct Gate {
-  std::atomic<bool> is_shut = false;
-  std::counting_semaphore<> come{0};
-  std::counting_semaphore<> passes{0};
-} gate;
+std::atomic<int> commits_begun = 0;
+std::atomic<int> commits_allowed = 0;
 
-int put_commits_behind_the_gate(sqlite3* connection, char** /*error*/, const sqlite3_api_routines* /*api*/) {
+int hold_commits_back(sqlite3* connection, char** /*error*/, const sqlite3_api_routines* /*api*/) {
   const auto wait = [](void*) {
-    if (gate.is_shut) gate.come.release(), gate.passes.acquire();
+    for (const int number = ++commits_begun; number > commits_allowed;) std::this_thread::sleep_for(1ms);
     return 0;
   };
   sqlite3_commit_hook(connection, wait, nullptr);
@@ -472,21 +466,27 @@ int put_commits_behind_the_gate(sqlite3* connection, char** /*error*/, const sql
 }
 
 TEST_F(DatabaseTest, ARecordIsOverdueAlsoIfItHasWaitedThroughAnEarlierCommit) {
-  sqlite3_auto_extension(reinterpret_cast<void (*)()>(put_commits_behind_the_gate));
+  commits_allowed = INT_MAX;
+  sqlite3_auto_extension(reinterpret_cast<void (*)()>(hold_commits_back));
   Store store(std::make_unique<Database>(folder.path()), {[](uint64_t) {}, [](const std::string&) {}});
-  sqlite3_reset_auto_extension();
-  gate.is_shut = true;
+  const auto await_held_commit = [] {
+    while (commits_begun <= commits_allowed) std::this_thread::sleep_for(1ms);
+  };
   store.write(1, "a", "a");
-  gate.come.acquire();
-  store.write(2, "pardon/1.1", "1");
+  while (store.stored_ticket() < 1) std::this_thread::sleep_for(1ms);
+  commits_allowed = commits_begun.load();
+  store.write(2, "b", "b");
+  await_held_commit();
+  store.write(3, "pardon/1.1", "1");
   Instant now(0s);
   for (; now < Instant(1500ms); now += 10ms) EXPECT_FALSE(store.is_overdue(now));
-  while (store.stored_ticket() < 1) gate.passes.release(), gate.come.acquire();
+  ++commits_allowed;
+  await_held_commit();
+  EXPECT_EQ(store.stored_ticket(), 2);
   for (; now < Instant(3s); now += 10ms) store.is_overdue(now);
-  const bool is_overdue = store.is_overdue(now);
-  gate.is_shut = false;
-  gate.passes.release();
-  known_bug("slow-disk-holds-a-verdict", [&] { EXPECT_TRUE(is_overdue); });
+  EXPECT_TRUE(store.is_overdue(now));
+  commits_allowed = INT_MAX;
+  sqlite3_reset_auto_extension();
 }
 
 }  // namespace
