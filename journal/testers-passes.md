@@ -11,8 +11,13 @@
 | 3 | 81ef34d0 | the core, with a record of clients | 6, five of them at a step of the mesh's time: 3 wrong answers, 2 other promises, and 1 security hole that takes a liar, which was a patched build. The record had 510 faults, 13,277 commands and 4.0 million packets, and a checker of the tester's own. Seven lost packets were not traced. Unsynced writes, hung disks, snapshots, changes of `f`, the NOC and circuits were not in it |
 | 3 | 81ef34d0 | clients and connectors | 11: 10 wrong answers, 1 other promise. SQLite, OpenSSL and the packets' nonces were only read |
 | 3 | 81ef34d0 | the operator's tools | 5: 1 lost order, which takes a stolen key, 1 wrong answer, 3 other promises. The packages held under systemd 252, and the operator's folder through 236 losses of power |
+| 4 | 2e3519c3 | the core, with a record of clients | 4, three of them on long links: 3 wrong answers or verdicts, 1 other promise. The record had 244 faults, 7,001 commands and 4.6 million packets, and earlier testers' checkers. Most rows from 99 on were not checked |
+| 4 | 2e3519c3 | clients and connectors | 12: 1 loss of events, 7 wrong answers, 4 other promises |
+| 4 | 2e3519c3 | the operator's tools | 12: 2 security, which take a stolen key, 2 wrong answers, 8 other promises |
 
-More testers then tried to break the fixes: eight after the first pass, six after the second, and eight after the third. Their finds have pages in [bugs/](bugs/README.md).
+No pass reached the aim: each found wrong answers that take only plain use or an ordinary fault.
+
+More testers then tried to break the fixes: eight after the first pass, six after the second, eight after the third, and seven after the fourth. Their finds have pages in [bugs/](bugs/README.md).
 
 ## What the fixes of 0.3.0 cost
 
@@ -57,6 +62,30 @@ Before the fixes' own testers had mended them, ded7961e excluded in 0.84 to 1.28
 
 Of 1,000 random runs from seed 760705917, six failed at dfd4d507, and all six fail with 81ef34d0. In five, routers sealed nothing at the end. On the scorecard `calm-after-storm` missed on one seed of four, where it had held, and `long-flows` held on all.
 These figures are from before [the rules for wilful harm](wilful-harm.md) were undone.
+
+They were measured again at 2e3519c3, on the same three seeds for both. The machine was disturbed in the first pair.
+
+| | 81ef34d0 | 2e3519c3 |
+|---|---|---|
+| excluded, s | 2.28, 0.96, 1.17 | 3.42, 1.29, 1.69 |
+| named, s | 5.3, 3.2, 3.3 | 6.4, 3.2, 4.8 |
+| lost | 30.8, 12.5, 9.7% | 35.6, 13.0, 14.1% |
+
+So the cost is real. The median CPU time rose by 3%. A profile of five simulated seconds showed 1.4% more, spread over many functions. That machine has no CPU to spare, which may be all of the cause.
+
+## Fixes of the fourth pass that were undone
+
+Each had passed its author's tests, and failed beside the others or under a tester.
+
+| fix for | what it broke |
+|---|---|
+| [restarted-egress-makes-suspects](bugs/restarted-egress-makes-suspects.md) | a dropper hid for 30 s after a planned restart |
+| [loss-with-no-attacker](bugs/loss-with-no-attacker.md) | probations after a step of the mesh |
+| [late-second-harm](bugs/late-second-harm.md) | one limit on one seed, not traced |
+| [resends-overflow](bugs/resends-overflow.md) | one check on one seed, of a stream that starves either way |
+
+Two were kept although they cost something that held before: [failing long links sooner](bugs/short-cut-fails-a-long-link.md), and [keeping off what an ingress has seen to be lossy](bugs/back-while-copies-are-lost.md).
+Without the second, `seed-1043289473` fails.
 
 ## Simulated runs that changed their course
 
