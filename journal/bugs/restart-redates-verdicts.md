@@ -1,7 +1,7 @@
 # restart-redates-verdicts: a restart moves the dates of verdicts
 
 **State:** partly fixed; the rest was tried and failed.
-**Known issue:** A verdict's date moves by the time that the disk took to store it, if the routers asked lose power just after it, restart after a full disk refused its event, or have more than 1,024 such events to keep.
+**Known issue:** A verdict's date moves by the time that the disk took to store it, if the routers asked lose power just after it, restart after a full disk refused its event, or have more than 1,024 such events to keep. The upgrade from 0.2.0 moves a standing verdict's date 3 to 4 s later.
 
 **How it showed.** A tester restarted a lab's routers, and compared the page before and after.
 
