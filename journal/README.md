@@ -146,6 +146,7 @@ written, so they name mechanisms and files that are gone.
 | [busy-or-not.md](busy-or-not.md) | Telling a busy router from one that only says so, and a restart that keeps its routes | Stands |
 | [stored-effects.md](stored-effects.md) | An order's effect follows from what is stored; checksums; a synced spare copy of blame | Stands |
 | [testers-passes.md](testers-passes.md) | What independent testers found in each pass, and what the fixes cost | Stands |
+| [last-check-0.3.0-speed.md](last-check-0.3.0-speed.md) | 640 processes and one router's transit, before and after the fixes of 0.3.0 | Measurements. The 640 are slower, and the cause is not known |
 | [manual.md](manual.md) | One page of 118 KB becomes a design, a protocol and a policy | Stands |
 | [incident-drill.md](incident-drill.md) | A newcomer's drill | A record of the first version |
 
