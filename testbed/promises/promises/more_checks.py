@@ -28,7 +28,7 @@ def crash_costs_little(r):
         if len(fault["routers"]) == 1 and r.during(fault["t"] - GRACE_S, fault["t"] + GRACE_S) == [fault]:
             for stream in r.streams:
                 sent, lost = count(stream, fault["t"] - 0.1, fault["t"] + GRACE_S)
-                if lost and fault["routers"][0] not in stream.ends:
+                if sent and fault["routers"][0] not in stream.ends:
                     cost = lost / stream.spec["pps"]
                     yield cost <= CRASH_S, f"the crash of {fault['routers'][0]} at {r.when(fault['t'])} cost {stream.name} {cost:.2f} s"
 
