@@ -22,7 +22,7 @@ void read_in_every_way(const nlmsghdr& message) {
   is_rule_for_other_table(message);
   plain_route_in(message, kDevice);
   prefix_and_metric_in(message);
-  table_of_opaque_rule(message);
+  curious_rule_in(message);
   table_in(message);
   device_in(message);
   assigned_address_in(message);
