@@ -87,6 +87,32 @@ Each had passed its author's tests, and failed beside the others or under a test
 Two were kept although they cost something that held before: [failing long links sooner](bugs/short-cut-fails-a-long-link.md), and [keeping off what an ingress has seen to be lossy](bugs/back-while-copies-are-lost.md).
 Without the second, `seed-1043289473` fails.
 
+## The last check of 0.3.0
+
+Testers who wrote none of it ran [the earlier testers' scripts and the upgrade](last-check-0.3.0-scripts.md), [the promises](last-check-0.3.0-promises.md) and [the benchmarks](last-check-0.3.0-speed.md).
+Their programs were from before three of those fixes were undone, and before [a record's whole wait](bugs/slow-disk-holds-a-verdict.md) was counted. What follows was run after that, at cccf9e1a, but not by a tester.
+A second reader checked their edits to `promise-check`: row 31 now has more cases, and none is judged less strictly.
+
+On the scorecard all 38 scenarios hold on four seeds each, and none is worse than with 81ef34d0.
+
+| random runs | from seed | failed | target |
+|---|---|---|---|
+| 5,000 with attackers | 503331873 | 37, of which 16 only sealed nothing at the end | at most 5, apart from the wait for an absent router |
+| 2,000 with none | 503431873 | 5, all in delivery | none |
+
+Both targets are missed. No run blamed a correct router, lost a verdict or split an epoch.
+The 16 fail with a01601c2 too, and look like [waits-for-the-operator](bugs/waits-for-the-operator.md). Of the other 21, 9 are in delivery, 7 in excluding lasting harm, 3 are needless verdicts, and 2 are excuses that cost nothing. They were not traced, but for one.
+Eight of the 21 hold with a01601c2, and five of those also with 81ef34d0 and 2e3519c3. Four of the five were run on 60 other seeds:
+
+| run | fails with 2e3519c3 | now |
+|---|---|---|
+| 503333575 | 8 | 12 |
+| 503333611 | 3 | 0 |
+| 503336278 | 6 | 5 |
+| 503335115, which is [overflow-shuns-the-lossy](bugs/overflow-shuns-the-lossy.md) | 14 | 59 |
+
+The fifth, 503335030, needs a run with hindsight. Of the five with no attacker, two fail with a01601c2, and four with 2e3519c3.
+
 ## Simulated runs that changed their course
 
 - **`honest-storm`, seed 101,** was out for 3 s in its surge, against a limit of 2. The cause of the new course was two bytes that the clock fix added to every advertisement. They are now left out when the clock is right, and the seed holds again.

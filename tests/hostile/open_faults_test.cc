@@ -131,6 +131,11 @@ TEST(ARouterWithTheRightTime, GetsItsStreamsThreeSecondsAfterMostOthersRestartWi
   known_bug("clocks-ahead-after-a-restart", [&] { EXPECT_TRUE(outcome.passes_every_check_but({})); });
 }
 
+TEST(AStreamThatOverfillsItsOnlyCleanWay, IsNotOutForSecondsBesideALossyOne) {
+  const Outcome outcome = play("overflow-shuns-the-lossy", kDelivery);
+  known_bug("overflow-shuns-the-lossy", [&] { EXPECT_TRUE(outcome.passes_every_check_but({})); });
+}
+
 TEST(ACustomerThatSurges, HasNoStreamThatIsOutForSeconds) {
   const testing::AssertionResult held = keeps_flowing_on_many_seeds(open_scenario("loss-with-no-attacker-surge"));
   known_bug("loss-with-no-attacker", [&] { EXPECT_TRUE(held); });
