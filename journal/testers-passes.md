@@ -93,6 +93,15 @@ Testers who wrote none of it ran [the earlier testers' scripts and the upgrade](
 Their programs were from before three of those fixes were undone, and before [a record's whole wait](bugs/slow-disk-holds-a-verdict.md) was counted. What follows was run after that, at cccf9e1a, but not by a tester.
 A second reader checked their edits to `promise-check`: row 31 now has more cases, and none is judged less strictly.
 
+`bench/crowded` ran on 32 quiet cores of an EPYC, alternately and with the new programs first, on seeds 5301 to 5303. All six runs held. The round's fixes cost time and packets there, and that was not traced.
+
+| | a01601c2 | b67fa2d3 |
+|---|---|---|
+| bypassed, s | 0.56, 0.41, 0.32 | 0.59, 0.58, 0.67 |
+| excluded, s | 1.34, 0.95, 0.69 | 1.22, 1.10, 1.36 |
+| named, s | 1.9, 2.7, 2.8 | 3.2, 2.7, 3.8 |
+| lost | 9.6, 9.7, 5.3% | 15.2, 12.3, 12.0% |
+
 On the scorecard all 38 scenarios hold on four seeds each, and none is worse than with 81ef34d0.
 
 | random runs | from seed | failed | target |
