@@ -7,8 +7,8 @@ import yaml
 from key_folders import certificate_in, lines_of, signature_id, summary
 from labs import ROOT, tally
 
-ARCHIVES = [f"old-meshes/{commit}" for commit in ("bb59a2c", "27361cb", "3b1411c", "d0ea2076")]
-LATEST = "old-folders/a01601c2"
+ARCHIVES = [f"old-meshes/{commit}" for commit in ("bb59a2c", "27361cb", "3b1411c", "d0ea2076", "6ca0de75")]
+ROTATED = ["old-folders/a01601c2", "old-folders/6ca0de75"]
 KEYS = Path("mesh")
 
 
@@ -24,7 +24,7 @@ def identities() -> dict:
     return {says.name: (says.id, says.generation, says.key) for says in map(certificate_in, KEYS.glob("routers/*"))}
 
 
-@pytest.mark.parametrize("archive", [*ARCHIVES, LATEST])
+@pytest.mark.parametrize("archive", [*ARCHIVES, *ROTATED])
 def test_it_keeps_its_keys_ids_and_signatures_through_keygen_and_a_rotation():
     before = identities()
     signed = {signature_id(file) for file in KEYS.rglob("*") if file.suffix in (".cert", ".pardon")}
@@ -38,13 +38,13 @@ def test_it_keeps_its_keys_ids_and_signatures_through_keygen_and_a_rotation():
     assert f"x-{before['x'][1] + 1}.pardon" in tally("keygen", "--replace", "x").stdout
 
 
-@pytest.mark.parametrize("archive", [LATEST])
+@pytest.mark.parametrize("archive", ROTATED)
 def test_a_key_that_it_has_revoked_is_not_certified_again():
     revoked = tally("key", "show", "revoked.key").stdout.strip()
     assert "has revoked" in tally("keygen", "--replace", "b", "--new-key", revoked, check=False).stderr
 
 
-@pytest.mark.parametrize("archive", [LATEST])
+@pytest.mark.parametrize("archive", ROTATED)
 def test_a_scratch_folder_gives_the_same_settings_so_the_way_back_needs_no_key() -> None:
     """The recorded files are from a folder with pardons and a rotation, of which the scratch folder knows nothing."""
     tally("keygen", "mesh.yaml", "--out", "scratch")

@@ -1,11 +1,14 @@
 """Today's programs take over the folders that each earlier version left: see tests/data/old-meshes."""
 import contextlib
+import json
 import shutil
 import sqlite3
 import subprocess
 import tarfile
+import time
 from collections.abc import Iterator
 from pathlib import Path
+from typing import Any
 
 import pytest
 from labs import BIN, ROOT, rows, tally, wait_until
@@ -15,7 +18,8 @@ from small_mesh import Signer, SmallMesh, forge
 NAMES = ["a", "b", "c", "d", "hub", "m", "x"]
 LINKS = 11
 RELEASE = "d0ea2076"
-VERSIONS = ["bb59a2c", "27361cb", "3b1411c", RELEASE]
+LATEST = "6ca0de75"
+VERSIONS = ["bb59a2c", "27361cb", "3b1411c", RELEASE, LATEST]
 BLAME = ["accused:d:m", "convicted:hub"]
 
 
@@ -36,8 +40,8 @@ class OldMesh(SmallMesh):
         tally("keygen", self.keys.parent / "mesh.yaml", "--out", self.keys)
 
     def upgrade(self) -> None:
-        """As the changelog says: the release needs no new files."""
-        if self.version != RELEASE:
+        """As the changelog says: the releases need no new files."""
+        if self.version not in (RELEASE, LATEST):
             self.keygen()
             shutil.copytree(self.keys / "routers", self.folder, dirs_exist_ok=True)
         for name in NAMES:
@@ -72,7 +76,8 @@ def old(request: pytest.FixtureRequest, tmp_path_factory: pytest.TempPathFactory
 
 def test_routers_keep_every_verdict_and_pardon_of_their_old_stores(old: OldMesh) -> None:
     before = {name: old.lasting_records(name) for name in NAMES}
-    assert all(b"accusation/6.1" in records and b"pardon/6.2" in records for records in before.values()), "x confessed"
+    for records in before.values():
+        assert b"accusation/6.1" in records and any(key.startswith(b"pardon/6.2") for key in records), "x confessed"
     old.upgrade()
     old.await_blame(*BLAME, at=NAMES)
     # Their probations may have ended since the files were made, so they need not stay.
@@ -146,3 +151,55 @@ def test_an_old_key_folder_keeps_every_key_and_still_signs_pardons(old: OldMesh)
     assert identities() == before
     tally("pardon", "hub", "--keys", old.keys, *old.sockets(*NAMES))
     old.await_blame("accused:d:m", at="abcd")
+
+
+class TestTheLatestRelease:
+    """It is upgraded a few seconds after it was stopped, by its hosts' clocks."""
+
+    @pytest.fixture(scope="class")
+    def old(self, tmp_path_factory: pytest.TempPathFactory) -> Iterator[OldMesh]:
+        with contextlib.closing(OldMesh(tmp_path_factory.mktemp("m"), LATEST)) as mesh:
+            error_s = self.told_by(mesh)["stopped_at"] + 5 - time.time()
+            for name in NAMES:
+                mesh.machine(name).set_clock(error_s, synchronised=True)
+            mesh.upgrade()
+            yield mesh
+
+    @staticmethod
+    def told_by(old: OldMesh) -> Any:
+        return rows(old.keys.parent / "told.json", whole=True)
+
+    @staticmethod
+    def stories(old: OldMesh) -> dict[str, Any]:
+        command = old.machine("a").command("env", f"TALLY_KEYS={old.keys}", BIN / "tally", "explain", "--json")
+        told = subprocess.run([*command, *old.sockets(*NAMES)], capture_output=True, check=False).stdout
+        return {one["id"]: one for one in json.loads(told)["verdicts"]}
+
+    def test_keeps_its_orders_and_drains(self, old: OldMesh) -> None:
+        for name in NAMES:
+            orders = {(one["kind"], *one["routers"], one["reason"]) for one in old.status(name)["orders"]}
+            assert orders == {("avoid", "m", "ticket 1"), ("clear", "x", "")}
+        status = old.status("d")
+        assert status["drained"] and status["drain_lasts"]
+        assert [one["name"] for one in status["neighbors"] if one["drained_here"]] == ["a"]
+
+    def test_keeps_its_customers_counts(self, old: OldMesh) -> None:
+        for customer, before in self.told_by(old)["customers"].items():
+            counts = ask(old.socket("a"), "customer", name=customer)
+            assert counts["sent"][0]["packets"] == before["sent"]
+            assert sum(one["lost"] for one in counts["losses"]) == before["lost"]
+
+    def test_keeps_every_story_with_its_dates_and_victims(self, old: OldMesh) -> None:
+        before = self.told_by(old)["verdicts"]
+        for start in ("the first", "a later one"):
+            stories = self.stories(old)
+            assert stories.keys() == before.keys(), start
+            for verdict, story in stories.items():
+                told = {"from": story["from"], "narrowed_to": story["narrowed_to"],
+                        "dropped": {harm["customer"]: harm["dropped"] for harm in story["harm"]}}
+                assert told.items() <= before[verdict].items(), start
+                if story["verdict"] in ("accused", "convicted"):  # another's probation may have ended since
+                    assert story["until"] == before[verdict]["until"], start
+            for name in NAMES:
+                old.kill(name)
+            old.upgrade()
