@@ -121,7 +121,7 @@ constexpr std::string_view kRules = R"(
     fib daddr type != local jump not_to_its_address
     icmp type redirect counter drop comment "would change the routes"
     {about_neighbors}
-    meta l4proto != ipv6-icmp accept
+    meta l4proto != 58 accept
     icmpv6 type >= 128 accept
     frag frag-off 0 counter drop comment "may be an error that hides what it is about"
   }}
@@ -135,14 +135,14 @@ constexpr std::string_view kRules = R"(
   }}
   chain past_the_hosts_filters {{
     type filter hook input priority 1000
-    meta l4proto != tcp accept
+    meta l4proto != 6 accept
     ip dscp cs6 jump clear_mark
     ip6 dscp cs6 jump clear_mark
   }}
   chain in_this_hosts_name {{
     tcp flags & (syn | ack) != syn | ack meta skuid >= 0 accept
-    meta l4proto udp meta skuid >= 0 accept
-    meta l4proto != {{ tcp, udp }} accept
+    meta l4proto 17 meta skuid >= 0 accept
+    meta l4proto != {{ 6, 17 }} accept
     fib saddr type != local accept
     jump clear_mark
   }}
@@ -220,9 +220,9 @@ constexpr std::string_view kRulesOfFamily = R"(
   chain questions{v} {{
     {is_later_fragment} {pair} @heard_pairs{v} accept
     {is_later_fragment} return
-    meta l4proto {{ tcp, udp }} update @askers{v} {{ {question} }}
+    meta l4proto {{ 6, 17 }} update @askers{v} {{ {question} }}
     {question} @heard{v} accept
-    meta l4proto {{ tcp, udp }} update @unknown_flows{v} {{ {pair} . meta l4proto . th sport . th dport }}
+    meta l4proto {{ 6, 17 }} update @unknown_flows{v} {{ {pair} . meta l4proto . th sport . th dport }}
   }}
   chain answers{v} {{
     {has_ports} goto answers_by_ports{v}
@@ -285,7 +285,7 @@ std::string rules_of_family(int version, const std::string& tun) {
       fmt::arg("is_later_fragment", is_ipv4 ? "ip frag-off & 0x1fff != 0" : "frag frag-off != 0"),
       fmt::arg("pair", fmt::format("{0} saddr . {0} daddr", ip)),
       fmt::arg("question", fmt::format("{0} saddr . {0} daddr . meta l4proto . th dport", ip)),
-      fmt::arg("has_ports", "meta l4proto { tcp, udp, sctp } th dport >= 0"), fmt::arg("short", "@th,0,32 . @th,32,32"),
+      fmt::arg("has_ports", "meta l4proto { 6, 17, 132 } th dport >= 0"), fmt::arg("short", "@th,0,32 . @th,32,32"),
       fmt::arg("has_header", "@th,32,32 >= 0"), fmt::arg("long", "@th,0,32 . @th,32,128"),
       fmt::arg("is_long", "@th,128,32 >= 0"), fmt::arg("warnings", "flags dynamic, timeout; size 1048576;"),
       fmt::arg("flows", rules_of_flows(version, true, tun) + rules_of_flows(version, false, tun)));

@@ -42,8 +42,8 @@ constexpr std::string_view kLogHook = R"(
   chain into_the_mesh {{
     meta nfproto ipv4 jump sort_pair4
     meta nfproto ipv6 jump sort_pair6
-    ip protocol {{ tcp, udp }} ip frag-off & 0x3fff == 0 @th,0,32 >= 0 jump sort_ports4
-    ip6 nexthdr {{ tcp, udp }} @th,0,32 >= 0 jump sort_ports6
+    ip protocol {{ 6, 17 }} ip frag-off & 0x3fff == 0 @th,0,32 >= 0 jump sort_ports4
+    ip6 nexthdr {{ 6, 17 }} @th,0,32 >= 0 jump sort_ports6
   }}
   chain postrouting {{ type filter hook postrouting priority 2147483646; oif {} goto into_the_mesh; }}
 )";

@@ -53,6 +53,7 @@ uint64_t read_packet_count(const Descriptor& socket, const std::string& table, c
                            const std::string& what);
 
 // The library ends the process if it cannot open its socket. So make this at the start, and keep it.
+// Give protocols by number (6 is TCP, 17 UDP, 58 ICMPv6, 132 SCTP): their names need /etc/protocols.
 class TableCompiler {
  public:
   explicit TableCompiler(std::string what);

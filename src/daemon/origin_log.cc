@@ -25,9 +25,8 @@ struct NotedFamily {
   std::string_view dscp;  // amid fixed bits. nft would list a mask by its name, and could not load that
 };
 constexpr std::array<NotedFamily, 2> kNotedFamilies{
-    {{"ip", "ip saddr . ip daddr", "@nh,112,32", "ip protocol { tcp, udp } ip frag-off & 0x3fff == 0",
-      "@nh,0,16 | 0x3"},
-     {"ip6", "@nh,96,96", "@nh,288,32", "ip6 nexthdr { tcp, udp }", "@nh,0,16 | 0x3f"}}};
+    {{"ip", "ip saddr . ip daddr", "@nh,112,32", "ip protocol { 6, 17 } ip frag-off & 0x3fff == 0", "@nh,0,16 | 0x3"},
+     {"ip6", "@nh,96,96", "@nh,288,32", "ip6 nexthdr { 6, 17 }", "@nh,0,16 | 0x3f"}}};
 
 // A map keeps its first value while it is renewed, so only a packet that agrees with it may renew it.
 constexpr std::string_view kSetsOfFact = R"(
@@ -51,7 +50,7 @@ constexpr std::string_view kRouted = R"(
   chain {ip}_after_routing_{by} {{
     type filter hook {hook} priority -100000
     oif {tun} update @{ip}_routed_{by} {{ {ip} saddr . {ip} daddr . {who} . meta mark }}
-    oif {tun} meta l4proto {{ tcp, udp }} update @{ip}_routed_port_{by} {{ {ip} daddr . @th,16,16 . {who} . meta mark }}
+    oif {tun} meta l4proto {{ 6, 17 }} update @{ip}_routed_port_{by} {{ {ip} daddr . @th,16,16 . {who} . meta mark }}
     oif {tun} meta nfproto {nfproto} jump {ip}_header_as_routed
   }}
 )";
@@ -68,7 +67,7 @@ constexpr std::string_view kRoutedHeader = R"(
 )";
 constexpr std::string_view kCheckOfOrigin = R"(
   chain {chain} {{
-    meta l4proto {{ tcp, udp }} {ip} daddr . @th,16,16 . {who} . meta mark != @{ip}_routed_port_{by} goto {doubt}
+    meta l4proto {{ 6, 17 }} {ip} daddr . @th,16,16 . {who} . meta mark != @{ip}_routed_port_{by} goto {doubt}
     {source} . {ip} daddr . {who} . meta mark @{ip}_routed_{by} goto {chain}_facts
     goto {doubt}
   }}

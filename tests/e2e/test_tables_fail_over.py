@@ -30,6 +30,7 @@ def bereft(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Sites]:
         sites = WithoutBlue(mesh)
         sites.a.host.run("sysctl -qw net.ipv{4,6}.fib_multipath_hash_policy=1")
         sites.a.host.run("mount -t tmpfs tmpfs /proc/sys/net/netfilter")  # the packaged service sees no /proc/sys
+        sites.a.host.run("mount --bind /dev/null /etc/protocols")  # nor a small container this
         mesh.start()
         mesh["blue"].kill()
         eventually(lambda: sites.a.status()["reachable_routers"] == 2, "a to miss blue")
