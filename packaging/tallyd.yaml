@@ -34,6 +34,10 @@ learn_routes: false
 # Route in parts what would take this router's own prefixes or neighbours from the host's routes. learn_routes implies it.
 split_routes: false
 
+# While tallyd is not running, packets for its routes are discarded. Those for the routes within these prefixes take the
+# host's other routes instead, unencrypted.
+fallback_routes: []
+
 # The devices that carry links, and no customers: tallyd's firewall lets nothing from the mesh out by them. Left out,
 # they are those whose subnet holds a neighbour. It is needed if one is behind a gateway, or on a device without ARP.
 # Write [] if customers are reached by the same device as a neighbour.

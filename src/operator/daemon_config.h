@@ -29,6 +29,9 @@ struct DaemonConfig {
   // Off where `routes` are the operator's own choice; else `tally keygen` sees to it. See journal/own-routes.md.
   bool split_routes = false;
   bool splits_routes() const { return split_routes || learn_routes; }
+  // While tallyd's routes to these are gone, their packets take the host's other routes, unencrypted. For all others
+  // they are discarded. Name only what may travel so. See journal/discard-routes.md.
+  std::vector<wire::Prefix> fallback_routes;
   // Where nothing that leaves the mesh may go. Left out: the devices whose subnet holds a neighbour.
   std::optional<std::vector<std::string>> underlay_devices;
 

@@ -47,6 +47,16 @@ std::vector<wire::Prefix> routes_into_mesh(std::span<const wire::Prefix> certifi
   return routes;
 }
 
+std::vector<wire::Prefix> not_within(std::span<const wire::Prefix> prefixes, std::span<const wire::Prefix> others) {
+  wire::PrefixTable<uint8_t> lengths;
+  for (const wire::Prefix& other : others) lengths.insert(other, other.length);
+  std::vector<wire::Prefix> rest;
+  std::ranges::copy_if(prefixes, std::back_inserter(rest), [&](const wire::Prefix& one) {
+    return !lengths.any_match(one.address, [&](uint8_t length) { return length <= one.length; });
+  });
+  return rest;
+}
+
 std::vector<wire::Prefix> route_around(std::span<const wire::Prefix> routes, std::span<const wire::Prefix> kept_out,
                                        const HostsRoute& hosts_route) {
   Splitter splitter(kept_out, hosts_route);

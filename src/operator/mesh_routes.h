@@ -11,6 +11,9 @@ namespace tallymesh {
 // All but the router's own, which another may share.
 std::vector<wire::Prefix> routes_into_mesh(std::span<const wire::Prefix> certified, std::span<const wire::Prefix> own);
 
+// Those that lie wholly in none of the others.
+std::vector<wire::Prefix> not_within(std::span<const wire::Prefix> prefixes, std::span<const wire::Prefix> others);
+
 // The length of the host's longest route that holds all of a prefix, or 0.
 using HostsRoute = std::function<uint8_t(const wire::Prefix&)>;
 

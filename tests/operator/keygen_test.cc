@@ -73,6 +73,13 @@ TEST_F(KeygenTest, LeavesItToTheRouterToSplitAnAggregateWhetherOrNotItLearns) {
   EXPECT_FALSE(config("a").splits_routes());
 }
 
+TEST_F(KeygenTest, HandsOnAFallbackForWholeRoutesAndRefusesOneForAPart) {
+  run(absl::StrReplaceAll(kMesh, {{"  routes:", "  fallback_routes: [10.0.0.0/7, 10.3.0.0/16]\n  routes:"}}));
+  EXPECT_THAT(config("a").fallback_routes,
+              ElementsAre(wire::Prefix::parse("10.0.0.0/7").value(), wire::Prefix::parse("10.3.0.0/16").value()));
+  expect_bad_mesh("  routes:", "  fallback_routes: [10.3.0.0/16]\n  routes:", "10.3.0.0/16 is only a part of one");
+}
+
 TEST_F(KeygenTest, KeepsTheSizeOfDatagramsWhenAnIpv6RouterIsAdded) {
   const auto result = run(absl::StrReplaceAll(
       kMesh, {{"links:\n", "  - {name: d, address: \"2001:db8::4\"}\nlinks:\n  - {ends: [c, d]}\n"}}));
