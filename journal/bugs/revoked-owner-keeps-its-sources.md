@@ -12,4 +12,4 @@
 
 **Cost.** From a pardon until that router is back with its new key, any ingress may use its addresses, as it may any that are not certified. A router of 0.2.0 does not count spoofed packets as delivered, so until its restart the new `tally` shows them as unaccounted.
 
-**Second reader.** The tester's script holds. That cost is [an open bug](pardon-unroutes-a-prefix.md).
+**Second reader.** The tester's script holds. That cost was [a bug of its own](pardon-unroutes-a-prefix.md). Since its fix, all this takes a retirement, or the router's new certificate.

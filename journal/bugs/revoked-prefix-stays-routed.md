@@ -12,4 +12,4 @@
 
 **Cost.** An edge that is reloaded or restarted while a pardoned router is away forgets that router's prefixes, unless its own `tallyd.yaml` names them. Until the router is back, their packets take the host's other routes.
 
-**Second reader.** The tester's script holds. That cost is [an open bug](pardon-unroutes-a-prefix.md).
+**Second reader.** The tester's script holds. That cost was [a bug of its own](pardon-unroutes-a-prefix.md). Since its fix, all this takes a retirement, or the router's new certificate.

@@ -75,8 +75,7 @@ void LearnedRoutes::poll(Instant now, const DaemonConfig& config, Router& router
 }
 
 void LearnedRoutes::on_reload() {
-  for (auto& [id, egress] : egresses_)
-    egress.doubt = egress.certificate || first_review_ == Instant::max() ? Doubt::kMayAlsoBeDead : Doubt::kNone;
+  for (auto& [id, egress] : egresses_) egress.is_in_doubt = egress.certificate || first_review_ == Instant::max();
   is_stale_ = true;
   next_look_ = {};
 }
@@ -85,15 +84,15 @@ void LearnedRoutes::learn(Router& router) {
   const auto is_news = [&](const wire::Certificate& certificate) {
     const auto known = egresses_.find(certificate.id);
     if (known == egresses_.end()) return certificate.has_prefixes;
-    return known->second.doubt != Doubt::kNone || certificate.serial > known->second.serial ||
+    return known->second.is_in_doubt || certificate.serial > known->second.serial ||
            (certificate.serial == known->second.serial && !known->second.certificate);
   };
   for (const auto& certificate : router.certificates_in_reach(is_news)) {
     take(router, certificate);
-    egresses_[certificate->id].doubt = Doubt::kNone;
+    egresses_[certificate->id].is_in_doubt = false;
   }
   for (auto at = egresses_.begin(); at != egresses_.end();) {
-    const bool goes = at->second.doubt != Doubt::kNone && is_gone(router, at->first, at->second);
+    const bool goes = at->second.is_in_doubt && is_gone(router, at->first, at->second);
     at = goes ? egresses_.erase(at) : std::next(at);
     is_stale_ |= goes;
   }
@@ -101,18 +100,16 @@ void LearnedRoutes::learn(Router& router) {
 
 void LearnedRoutes::take(const Router& router, const std::shared_ptr<const wire::Certificate>& certificate) {
   Egress& egress = egresses_[certificate->id];
-  if (egress.certificate != certificate)
-    egress = {certificate->serial, certificate, router.credential_of(*certificate), nullptr, egress.doubt};
+  if (egress.certificate == certificate) return;
+  egress = {certificate->serial, certificate, router.credential_of(*certificate), nullptr, egress.is_in_doubt};
   is_stale_ = true;
 }
 
 // The map may have a better certificate, though its router is out of reach. That then takes the entry's place.
 bool LearnedRoutes::is_gone(Router& router, RouterId id, Egress& egress) {
-  if (egress.doubt == Doubt::kMayHaveLeft) return router.has_left(id);
   const auto is_dead = [&] { return egress.credential && router.is_dead(*egress.credential); };
   const auto mapped = router.certificate_of(id);
-  if (mapped && (egress.credential ? is_dead() : mapped->serial >= egress.serial)) take(router, mapped);
-  if (egress.credential) egress.doubt = Doubt::kMayHaveLeft;
+  if (mapped && (is_dead() || mapped->serial >= egress.serial)) take(router, mapped);
   return is_dead() || router.has_left(id);
 }
 

@@ -1,7 +1,7 @@
 // With `learn_routes`, the prefixes of each router that comes into reach are routed into the mesh, so that a new edge
 // needs no change on the other hosts. They stay while it is out of reach, through reloads and restarts too, or its
 // customers' packets would take the host's default route. A reload or a start forgets a router that has left the mesh,
-// or whose certificate is dead.
+// or that is retired or disowned.
 //
 // Without that setting they are followed too, but not saved: they tell which of the host's addresses another router
 // has.
@@ -25,15 +25,12 @@ class LearnedRoutes {
   void on_reload();
 
  private:
-  // Raised by a reload, until the router is next in reach. Only a later reload asks about a later pardon.
-  enum class Doubt { kNone, kMayHaveLeft, kMayAlsoBeDead };
-
   struct Egress {
     uint64_t serial = 0;  // of its certificate
     std::shared_ptr<const wire::Certificate> certificate;
     std::optional<wire::Credential> credential;             // the first files lacked it
     std::shared_ptr<const std::vector<std::string>> saved;  // its prefixes, if an earlier run learned them
-    Doubt doubt = Doubt::kNone;
+    bool is_in_doubt = false;                               // from a reload until the router is next in reach
 
     std::vector<wire::Prefix> prefixes() const;
   };

@@ -1,4 +1,4 @@
-"""A certificate that is revoked or disowned gives its prefixes to nobody:  a - b - c, and c has one more prefix."""
+"""A certificate that is retired or disowned gives its prefixes to nobody:  a - b - c, and c has one more prefix."""
 import contextlib
 import json
 import shutil
@@ -63,9 +63,9 @@ def restart(*routers: Router) -> None:
         router.start()
 
 
-def test_a_revoked_routers_routes_stay_until_a_reload(mesh: Mesh) -> None:
+def test_a_retired_routers_routes_stay_until_a_reload(mesh: Mesh) -> None:
     start_with_the_prefix(mesh)
-    revoke_c(mesh)
+    revoke_c(mesh, "--retire")
     stop_c(mesh)
     mesh["c"].prefixes.remove(PREFIX)
     await_next_look(mesh, "10.20.0.0/16")
@@ -90,9 +90,22 @@ def test_a_prefix_that_a_pardoned_router_keeps_outlasts_a_reload(mesh: Mesh) -> 
     revoke_c(mesh)
     assert mesh["a"].ask("reload") == {}
     await_next_look(mesh, "10.20.0.0/16")
-    is_kept = is_routed(mesh)
-    with known_bug("pardon-unroutes-a-prefix"):
-        assert is_kept
+    assert is_routed(mesh)
+
+
+def test_it_outlasts_a_start_too_and_one_that_its_new_certificate_lacks_goes(mesh: Mesh) -> None:
+    a, b, c = mesh
+    start_with_the_prefix(mesh)
+    stop_c(mesh)
+    c.prefixes.remove(PREFIX)
+    mesh.keygen()
+    revoke_c(mesh)
+    restart(a, b)
+    with pytest.raises(pytest.fail.Exception):
+        eventually(lambda: not is_routed(mesh), "the route to go", 35)  # the first review comes after 30 s
+    c.start()
+    eventually(lambda: not is_routed(mesh), "the route to go")
+    assert is_routed(mesh, c.prefixes[0])
 
 
 def remove_c(mesh: Mesh) -> None:
@@ -119,10 +132,10 @@ def test_a_removed_routers_routes_go_though_another_is_off(tmp_path: Path) -> No
 
 def test_they_go_after_a_start_at_which_nobody_has_its_certificate(mesh: Mesh) -> None:
     start_with_the_prefix(mesh)
-    revoke_c(mesh)
+    revoke_c(mesh, "--retire")
     stop_c(mesh)
     restart(mesh["a"], mesh["b"])
-    assert is_routed(mesh), "c may be back with its new key, and not yet in reach"
+    assert is_routed(mesh), "c may have been brought back, and not yet be in reach"
     eventually(lambda: not is_routed(mesh), "the route to go", 90)
 
 
@@ -139,7 +152,7 @@ def test_a_removed_and_retired_routers_go_after_a_start_though_another_is_off(me
 def test_a_file_without_credentials_is_read_and_gets_them_from_the_map(mesh: Mesh) -> None:
     start_with_the_prefix(mesh)
     a, file = mesh["a"], mesh["a"].state / "learned_routes"
-    revoke_c(mesh)
+    revoke_c(mesh, "--retire")
     stop_c(mesh)
     a.kill()
     lines = [[word for word in line.split() if "," not in word] for line in file.read_text().splitlines()]
@@ -170,7 +183,7 @@ def test_a_disowned_prefix_goes_and_a_kept_one_stays(mesh: Mesh, tmp_path_factor
     assert is_routed(mesh, b.prefixes[0])
 
 
-def test_a_revoked_routers_customers_may_enter_elsewhere_and_the_drops_add_up(mesh: Mesh) -> None:
+def test_a_retired_routers_customers_may_enter_elsewhere_and_the_drops_add_up(mesh: Mesh) -> None:
     a, b, _ = mesh
     start_with_the_prefix(mesh)
     b.host.run(f"ip address add {CUSTOMER} dev lo")
@@ -184,5 +197,16 @@ def test_a_revoked_routers_customers_may_enter_elsewhere_and_the_drops_add_up(me
 
     eventually(lambda: a.status()["counters"]["drops"]["spoofed"] > 0, "a to count them")
     eventually(lambda: balance()["unaccounted"] == 0, "the packets to add up")
-    revoke_c(mesh)
+    revoke_c(mesh, "--retire")
     eventually(lambda: answers(b.host, CUSTOMER, a.address), "a to answer the customer")
+
+
+def test_a_pardoned_routers_addresses_stay_its_own_while_it_is_away(mesh: Mesh) -> None:
+    a, b, _ = mesh
+    start_with_the_prefix(mesh)
+    b.host.run(f"ip address add {CUSTOMER} dev lo")
+    a.host.run(f"ip route add {CUSTOMER} via {b.address} dev tally0 onlink")
+    stop_c(mesh)
+    revoke_c(mesh)
+    eventually(lambda: answers(b.host, b.address, a.address), "a to answer")
+    assert not answers(b.host, CUSTOMER, a.address)

@@ -93,6 +93,18 @@ void Router::Parts::on_finding_too_large(const Route& part, size_t accusations) 
                                     accusations, fmt::join(names, "-")));
 }
 
+// A pardon with terms gives the router a new key, and only that key's certificate can say which prefixes it keeps.
+bool Router::Parts::is_dead(const wire::Credential& credential) const {
+  if (!credential.is_still_signed_by(self.operator_key)) return true;
+  if (!is_dead_key(credential.router, credential.generation)) return false;
+  const auto [first, end] = verdict::pardons_among(ledger.records());
+  return std::any_of(first, end, [&](const auto& entry) {
+    const pb::Pardon says = wire::peek<pb::Pardon>(entry.second.message->pardon()).value_or(pb::Pardon());
+    return says.router() == number(credential.router) && says.generation() > credential.generation &&
+           says.terms().empty();
+  });
+}
+
 void Router::Parts::on_pardoned(RouterId router) {
   const wire::Certificate* certificate = topology.certificate(router);
   if (certificate && is_dead_key(router, certificate->generation)) {

@@ -1,4 +1,4 @@
-// Nothing takes a certificate back, but a pardon can kill its key, and a later operator.pub can end its signature. So
+// Nothing takes a certificate back, but its router can be retired, and a later operator.pub can end its signature. So
 // whoever keeps what a certificate said, and does not check it again, keeps this too.
 #pragma once
 
