@@ -2,7 +2,10 @@
 set(CMAKE_INSTALL_DEFAULT_COMPONENT_NAME router)
 install(TARGETS tallyd tally DESTINATION bin)
 install(PROGRAMS ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/tally-verify DESTINATION bin)
-install(FILES tallyd.service DESTINATION lib/systemd/system)
+install(FILES tallyd.service tallyd-discard.service DESTINATION lib/systemd/system)
+# Always enabled, also on a host that is upgraded, or whose tallyd is started by hand.
+file(CREATE_LINK ../tallyd-discard.service ${CMAKE_CURRENT_BINARY_DIR}/tallyd-discard.service SYMBOLIC)
+install(FILES ${CMAKE_CURRENT_BINARY_DIR}/tallyd-discard.service DESTINATION lib/systemd/system/sysinit.target.wants)
 install(FILES sysusers.conf DESTINATION lib/sysusers.d RENAME tallymesh.conf)
 install(FILES logrotate DESTINATION /etc/logrotate.d RENAME tallymesh)
 install(DIRECTORY DESTINATION /etc/tallymesh)
@@ -49,9 +52,9 @@ one of them is lying, the others store the evidence and route around it.")
 set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
 set(CPACK_DEBIAN_PACKAGE_SECTION net)
 set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
-set(CPACK_DEBIAN_ROUTER_PACKAGE_DEPENDS "netbase, procps, python3, python3-nacl, python3-protobuf, systemd | systemd-standalone-sysusers")
+set(CPACK_DEBIAN_ROUTER_PACKAGE_DEPENDS "iproute2, netbase, procps, python3, python3-nacl, python3-protobuf, systemd | systemd-standalone-sysusers")
 set(CPACK_DEBIAN_ROUTER_PACKAGE_SUGGESTS "logrotate, prometheus")
-file(GLOB CPACK_DEBIAN_ROUTER_PACKAGE_CONTROL_EXTRA debian/conffiles debian/postinst debian/prerm)
+file(GLOB CPACK_DEBIAN_ROUTER_PACKAGE_CONTROL_EXTRA debian/conffiles debian/postinst debian/prerm debian/postrm)
 set(CPACK_DEBIAN_PACKAGE_CONTROL_STRICT_PERMISSION ON)
 set(CPACK_DEBIAN_LAB_DESCRIPTION "\
 The demo, the lab, the simulator and their examples, to try Tallymesh and to

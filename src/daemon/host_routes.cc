@@ -35,6 +35,7 @@ const HostRoutes::Discards& HostRoutes::discards_of(bool is_ipv4, bool with_obje
   const auto [entry, is_new] = discards_.try_emplace({is_ipv4, with_objects});
   if (!is_new) return entry->second;
   std::vector<PlainRoute> routes = read_discarding_routes(is_ipv4, with_objects);
+  std::erase_if(routes, [](const PlainRoute& route) { return DiscardRoutes::is_own(route.metric); });
   std::ranges::sort(routes, {}, &PlainRoute::metric);  // the first of each prefix stays
   for (const PlainRoute& route : routes) entry->second.insert(route.prefix, route);
   return entry->second;

@@ -34,6 +34,17 @@ std::optional<wire::Credential> credential_in(const std::string& word, RouterId 
   return wire::Credential{router, generation, load<crypto::Digest>(as_bytes(signature).data()), *key};
 }
 
+std::filesystem::path learned_routes_file(const DaemonConfig& config) { return mesh_folder(config) / "learned_routes"; }
+
+bool is_whole_mesh_in_reach(const Router& router) {
+  const auto certificates = router.certificates_in_reach([](const wire::Certificate&) { return true; });
+  absl::flat_hash_set<RouterId> in_reach;
+  for (const auto& certificate : certificates) in_reach.insert(certificate->id);
+  return std::ranges::all_of(certificates, [&](const auto& certificate) {
+    return std::ranges::all_of(certificate->links, [&](const auto& link) { return in_reach.contains(link.neighbor); });
+  });
+}
+
 }  // namespace
 
 std::vector<wire::Prefix> LearnedRoutes::Egress::prefixes() const {
@@ -43,11 +54,11 @@ std::vector<wire::Prefix> LearnedRoutes::Egress::prefixes() const {
 LearnedRoutes::LearnedRoutes(OwnRoutes& routes, const DaemonConfig& config)
     : routes_(routes),
       self_(wire::Certificate::read(config.router.certificate).value().id),
-      file_(mesh_folder(config) / "learned_routes"),
+      file_(learned_routes_file(config)),
       first_review_(Instant::max()) {
-  if (config.learn_routes) read_saved();
+  if (config.learn_routes) egresses_ = read_saved(file_);
   if (egresses_.empty()) return;
-  route(egresses_);
+  routes_.set_certified_to_others(prefixes_of_others(egresses_, self_));
   first_review_ = read_clock() + kTimeToFetchCertificates;
 }
 
@@ -59,10 +70,12 @@ void LearnedRoutes::poll(Instant now, const DaemonConfig& config, Router& router
   }
   next_look_ = now + 1s;
   learn(router);
-  if (std::exchange(is_stale_, false)) {
+  const bool is_all = routes_.awaits_all() && is_whole_mesh_in_reach(router);
+  if (std::exchange(is_stale_, false) || is_all) {
     is_busy_ = is_unsaved_ = true;
-    asio::post(thread_, [this, egresses = egresses_] {
-      route(egresses);
+    asio::post(thread_, [this, is_all, egresses = egresses_] {
+      routes_.set_certified_to_others(prefixes_of_others(egresses, self_));
+      if (is_all) routes_.on_all_known();
       is_busy_ = false;
     });
   }
@@ -113,18 +126,24 @@ bool LearnedRoutes::is_gone(Router& router, RouterId id, Egress& egress) {
   return is_dead() || router.has_left(id);
 }
 
-void LearnedRoutes::route(const Egresses& egresses) {
+std::vector<wire::Prefix> LearnedRoutes::prefixes_of_others(const Egresses& egresses, RouterId self) {
   std::vector<wire::Prefix> certified;
   for (const auto& [id, egress] : egresses) {
-    if (id != self_) std::ranges::copy(egress.prefixes(), std::back_inserter(certified));
+    if (id != self) std::ranges::copy(egress.prefixes(), std::back_inserter(certified));
   }
-  routes_.set_certified_to_others(std::move(certified));
+  return certified;
+}
+
+std::vector<wire::Prefix> LearnedRoutes::saved_prefixes(const DaemonConfig& config) {
+  const RouterId self = wire::Certificate::read(config.router.certificate).value_or(wire::Certificate()).id;
+  return prefixes_of_others(read_saved(learned_routes_file(config)), self);
 }
 
 // A line for each router: its id, its certificate's serial and credential, and its prefixes.
-void LearnedRoutes::read_saved() {
+LearnedRoutes::Egresses LearnedRoutes::read_saved(const std::filesystem::path& file) {
   using Word = std::istream_iterator<std::string>;
-  std::istringstream lines(read_file_or_nothing(file_));
+  Egresses egresses;
+  std::istringstream lines(read_file_or_nothing(file));
   for (std::string line; std::getline(lines, line);) {
     std::istringstream words(line);
     uint32_t id = 0;
@@ -133,8 +152,9 @@ void LearnedRoutes::read_saved() {
     const auto rest = std::make_shared<std::vector<std::string>>(Word(words), Word());
     const auto credential = rest->empty() ? std::nullopt : credential_in(rest->front(), wire::router_id(id));
     if (credential) rest->erase(rest->begin());
-    egresses_[wire::router_id(id)] = {.serial = serial, .credential = credential, .saved = rest};
+    egresses[wire::router_id(id)] = {.serial = serial, .credential = credential, .saved = rest};
   }
+  return egresses;
 }
 
 void LearnedRoutes::save(const Egresses& egresses) try {

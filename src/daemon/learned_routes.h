@@ -24,6 +24,9 @@ class LearnedRoutes {
   void poll(Instant now, const DaemonConfig& config, Router& router);
   void on_reload();
 
+  // Other routers' prefixes, as the last run has left them.
+  static std::vector<wire::Prefix> saved_prefixes(const DaemonConfig& config);
+
  private:
   struct Egress {
     uint64_t serial = 0;  // of its certificate
@@ -36,9 +39,9 @@ class LearnedRoutes {
   };
   using Egresses = std::map<RouterId, Egress>;
 
-  void read_saved();
+  static Egresses read_saved(const std::filesystem::path& file);
+  static std::vector<wire::Prefix> prefixes_of_others(const Egresses& egresses, RouterId self);
   void save(const Egresses& egresses);
-  void route(const Egresses& egresses);
   void learn(Router& router);
   void take(const Router& router, const std::shared_ptr<const wire::Certificate>& certificate);
   bool is_gone(Router& router, RouterId id, Egress& egress);

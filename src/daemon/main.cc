@@ -7,6 +7,7 @@
 
 #include "crypto/fast.h"
 #include "daemon/daemon.h"
+#include "daemon/discard_routes.h"
 #include "daemon/host_check.h"
 #include "daemon/log.h"
 #include "daemon/service_user.h"
@@ -62,16 +63,22 @@ int run(int argc, char** argv) {
   std::string file = kServiceConfig;
   bool only_check = false;
   bool only_reload = false;
+  bool only_discard = false;
   CLI::App app("One router of a Tallymesh network. SIGHUP reloads its configuration.", "tallyd");
   app.set_version_flag("--version", "tallyd " TALLYMESH_VERSION "\n" + wire::protocol_text(wire::kFeatures));
   app.add_option("-c,--config", file, "The configuration file")->capture_default_str();
   app.add_flag("--check", only_check, "Check the configuration, keys, certificate and this host, and exit");
   app.add_flag("--reload", only_reload, "Have the running router reload, and fail if it refuses");
+  app.add_flag("--discard", only_discard,
+               "Have this host discard packets for the mesh until the router starts, and exit")
+      ->excludes("--check", "--reload");
   app.footer("Example:\n  tallyd --check --config mesh/routers/oslo/tallyd.yaml");
   try {
     app.parse(argc, argv);
     crypto::require_instructions();
-    if (only_reload) {
+    if (only_discard) {
+      discard_until_started(file);
+    } else if (only_reload) {
       reload(file, only_check);
     } else if (only_check) {
       check(file);

@@ -54,6 +54,8 @@ int change_address(uint16_t type, uint16_t flags, unsigned device, const wire::A
   return command_kernel(bytes);
 }
 
+constexpr unsigned kNoDevice = 0;  // for a discard route
+
 void change_route(uint16_t type, uint16_t flags, unsigned device, const PlainRoute& route) {
   const bool is_ipv4 = wire::is_ipv4(route.prefix.address);
   const size_t size = is_ipv4 ? 4 : 16;
@@ -63,17 +65,18 @@ void change_route(uint16_t type, uint16_t flags, unsigned device, const PlainRou
   header.rtm_family = is_ipv4 ? AF_INET : AF_INET6;
   header.rtm_dst_len = route.prefix.length - 8 * (16 - size);
   header.rtm_table = RT_TABLE_MAIN;
-  header.rtm_protocol = RTPROT_BOOT;
-  header.rtm_scope = type == RTM_DELROUTE ? RT_SCOPE_NOWHERE : RT_SCOPE_LINK;  // the first fits any
-  header.rtm_type = RTN_UNICAST;
+  header.rtm_protocol = device == kNoDevice ? RTPROT_KERNEL : RTPROT_BOOT;
+  header.rtm_scope = device == kNoDevice ? RT_SCOPE_UNIVERSE : RT_SCOPE_LINK;
+  if (type == RTM_DELROUTE) header.rtm_scope = RT_SCOPE_NOWHERE;  // which fits any
+  header.rtm_type = device == kNoDevice ? RTN_UNREACHABLE : RTN_UNICAST;
   mnl_attr_put(request, RTA_DST, size, Bytes(route.prefix.address).last(size).data());
   if (route.source) mnl_attr_put(request, RTA_PREFSRC, size, Bytes(*route.source).last(size).data());
-  mnl_attr_put_u32(request, RTA_OIF, device);
+  if (device != kNoDevice) mnl_attr_put_u32(request, RTA_OIF, device);
   mnl_attr_put_u32(request, RTA_PRIORITY, route.metric);
   if (command_kernel(bytes) >= 0 || errno == EEXIST || errno == ESRCH) return;
   const std::error_code error(errno, std::generic_category());
-  throw std::system_error(error,
-                          "cannot change the route for " + to_text(route.prefix) + " into " + device_name(device));
+  const std::string way = device == kNoDevice ? " that discards its packets" : " into " + device_name(device);
+  throw std::system_error(error, "cannot change the route for " + to_text(route.prefix) + way);
 }
 
 Ways ask_for_object(uint32_t object) {
@@ -234,6 +237,22 @@ std::vector<PlainRoute> read_plain_routes(unsigned device) {
                      "read the routes into the mesh");
   return routes;
 }
+
+std::vector<wire::Prefix> read_discard_routes(uint32_t metric) {
+  std::vector<wire::Prefix> prefixes;
+  const auto note = [&](const nlmsghdr& message) {
+    const auto route = prefix_and_metric_in(message);
+    if (route && route->metric == metric && table_in(message) == RT_TABLE_MAIN) prefixes.push_back(route->prefix);
+  };
+  for (const uint8_t family : {AF_INET, AF_INET6})
+    dump_routes_like({.rtm_family = family, .rtm_protocol = RTPROT_KERNEL, .rtm_type = RTN_UNREACHABLE}, 0, note,
+                     "read the discard routes");
+  return prefixes;
+}
+
+void add_discard_route(const PlainRoute& route) { add_route(kNoDevice, route); }
+
+void remove_discard_route(const PlainRoute& route) { remove_route(kNoDevice, route); }
 
 std::vector<PlainRoute> read_discarding_routes(bool is_ipv4, bool with_objects) {
   std::vector<PlainRoute> routes;

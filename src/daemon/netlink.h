@@ -39,6 +39,11 @@ std::vector<PlainRoute> read_plain_routes(unsigned device);
 void add_route(unsigned device, const PlainRoute& route);
 void remove_route(unsigned device, const PlainRoute& route);
 
+// The same for `unreachable` routes with the protocol `kernel`, which routing daemons and network managers pass over.
+std::vector<wire::Prefix> read_discard_routes(uint32_t metric);
+void add_discard_route(const PlainRoute& route);
+void remove_discard_route(const PlainRoute& route);
+
 // The main table's black holes and the like. To find those that lead to a nexthop object, the kernel must hand over
 // all routes. Throws std::system_error.
 std::vector<PlainRoute> read_discarding_routes(bool is_ipv4, bool with_objects);

@@ -28,11 +28,32 @@ bool is_for_lack_of_ipv6(const std::system_error& error) {
   return error.code() == std::errc::permission_denied || error.code() == std::errc::operation_not_supported;
 }
 
+// No metric beats a null route of FRR's without making FRR withdraw it, and so hide it. The prefix's halves do.
+std::vector<PlainRoute> routes_for(const OwnRoutes::Prefixes& prefixes, const MeshSources& sources,
+                                   const LastResorts& last_resorts) {
+  std::vector<PlainRoute> routes;
+  absl::flat_hash_set<wire::Prefix> seen;
+  const auto add = [&](const wire::Prefix& prefix) {
+    if (!seen.insert(prefix).second) return;
+    routes.push_back({prefix, OwnRoutes::kMetric});
+    const auto& source = wire::is_ipv4(prefix.address) ? sources.ipv4 : sources.ipv6;
+    const bool must_outrank = last_resorts.ranked_lower.contains(prefix);
+    if (source || must_outrank)
+      routes.push_back({prefix, must_outrank ? LastResorts::kRank : OwnRoutes::kMetricWithSource, source});
+  };
+  for (const wire::Prefix& prefix : prefixes) {
+    add(prefix);
+    if (prefix.length < 128 && last_resorts.null_routed.contains(prefix)) std::ranges::for_each(halves_of(prefix), add);
+  }
+  return routes;
+}
+
 }  // namespace
 
 OwnRoutes::Terms::Terms(const DaemonConfig& config) {
   if (config.tun.empty()) return;
   routes = config.routes;
+  fallbacks = config.fallback_routes;
   certified = certified_prefixes(config);
   for (const auto& [name, endpoint] : config.neighbors) neighbors.push_back({endpoint.address, 128});
   learns = config.learn_routes;
@@ -40,7 +61,7 @@ OwnRoutes::Terms::Terms(const DaemonConfig& config) {
 }
 
 OwnRoutes::OwnRoutes(unsigned device, const DaemonConfig& config, Alarm alarm)
-    : device_(device), alarm_(std::move(alarm)), terms_(config) {}
+    : device_(device), alarm_(std::move(alarm)), terms_(config), discards_(config) {}
 
 void OwnRoutes::start() {
   look_and_report();
@@ -62,6 +83,12 @@ void OwnRoutes::reconfigure(const DaemonConfig& config) {
 void OwnRoutes::set_certified_to_others(Prefixes prefixes) {
   const std::lock_guard lock(mutex_);
   others_ = std::move(prefixes);
+  on_news();
+}
+
+void OwnRoutes::on_all_known() {
+  const std::lock_guard lock(mutex_);
+  discards_.account_for_all();
   on_news();
 }
 
@@ -160,9 +187,11 @@ std::string OwnRoutes::look(bool is_trial) {
   absl::flat_hash_set<wire::Prefix> held;
   absl::flat_hash_set<wire::Prefix> refused;
   read_last_resorts();
-  const std::vector<PlainRoute> wanted =
-      last_resorts_ ? wanted_routes(addresses, *last_resorts_) : wanted_routes(addresses, LastResorts::shown_by(own));
-  for (const PlainRoute& route : wanted) {
+  const LastResorts shown = last_resorts_ ? LastResorts() : LastResorts::shown_by(own);
+  const LastResorts& last_resorts = last_resorts_ ? *last_resorts_ : shown;
+  const Prefixes prefixes = wanted_prefixes(last_resorts);
+  const MeshSources sources = sources_into_mesh(addresses, device_, terms_.certified, others_);
+  for (const PlainRoute& route : routes_for(prefixes, sources, last_resorts)) {
     const auto there = found.extract({route.prefix, route.metric});
     const bool is_main = route.metric == kMetric;
     if (!there && is_main && held_.contains(route.prefix)) has_lost_ = true;
@@ -179,9 +208,20 @@ std::string OwnRoutes::look(bool is_trial) {
   }
   held_ = std::move(held);
   refused_ = std::move(refused);
+  if (std::string why = put_discards_under(prefixes); !why.empty()) refusal = std::move(why);
   for (const auto& [key, route] : found) remove_route(device_, route);
   is_first_look_ = false;
   return refusal;
+}
+
+// While the routes above them are there, or one would stop packets that a shorter route takes into the mesh.
+std::string OwnRoutes::put_discards_under(const Prefixes& prefixes) {
+  if (!terms_.learns) discards_.account_for_all();
+  for (const Prefixes* known : {&terms_.routes, &terms_.fallbacks, &terms_.certified, &others_})
+    discards_.account_for(*known);
+  discards_.make_way_for(terms_.neighbors);
+  awaits_all_ = discards_.has_inherited();
+  return discards_.keep_only(not_within(prefixes, terms_.fallbacks));
 }
 
 void OwnRoutes::mend_addresses(const std::vector<AssignedAddress>& addresses) const {
@@ -210,27 +250,6 @@ OwnRoutes::Prefixes OwnRoutes::wanted_prefixes(const LastResorts& last_resorts) 
 std::vector<PlainRoute> OwnRoutes::read_own_routes() const {
   std::vector<PlainRoute> routes = read_plain_routes(device_);
   std::erase_if(routes, [](const PlainRoute& route) { return !is_own(route.metric); });
-  return routes;
-}
-
-// No metric beats a null route of FRR's without making FRR withdraw it, and so hide it. The prefix's halves do.
-std::vector<PlainRoute> OwnRoutes::wanted_routes(const std::vector<AssignedAddress>& addresses,
-                                                 const LastResorts& last_resorts) {
-  const MeshSources sources = sources_into_mesh(addresses, device_, terms_.certified, others_);
-  std::vector<PlainRoute> routes;
-  absl::flat_hash_set<wire::Prefix> seen;
-  const auto add = [&](const wire::Prefix& prefix) {
-    if (!seen.insert(prefix).second) return;
-    routes.push_back({prefix, kMetric});
-    const auto& source = wire::is_ipv4(prefix.address) ? sources.ipv4 : sources.ipv6;
-    const bool must_outrank = last_resorts.ranked_lower.contains(prefix);
-    if (source || must_outrank)
-      routes.push_back({prefix, must_outrank ? LastResorts::kRank : kMetricWithSource, source});
-  };
-  for (const wire::Prefix& prefix : wanted_prefixes(last_resorts)) {
-    add(prefix);
-    if (prefix.length < 128 && last_resorts.null_routed.contains(prefix)) std::ranges::for_each(halves_of(prefix), add);
-  }
   return routes;
 }
 

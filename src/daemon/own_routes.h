@@ -7,6 +7,7 @@
 #include <condition_variable>
 #include <thread>
 
+#include "daemon/discard_routes.h"
 #include "daemon/last_resorts.h"
 #include "operator/daemon_config.h"
 
@@ -31,15 +32,18 @@ class OwnRoutes {
   // Returns once the kernel has the routes.
   void start();
 
-  // These two may take seconds. The first throws if the kernel refuses a new route, and leaves all as it was; but a
+  // These three may take seconds. The first throws if the kernel refuses a new route, and leaves all as it was; but a
   // host without IPv6 goes without those routes.
   void reconfigure(const DaemonConfig& config);
   void set_certified_to_others(Prefixes prefixes);
+  // Those are all that the mesh has, so the discard routes of an earlier run need no longer wait for others.
+  void on_all_known();
 
   // These never wait.
   void on_news();
   void on_device_back() { is_device_back_ = true; }
   void add_last_resorts(const LastResorts& news);
+  bool awaits_all() const { return awaits_all_; }
   // Whether a route has gone since the last call. Other programs' routes may have gone with it, as silently.
   bool take_loss() { return has_lost_.exchange(false); }
 
@@ -48,6 +52,7 @@ class OwnRoutes {
     explicit Terms(const DaemonConfig& config);
 
     Prefixes routes;
+    Prefixes fallbacks;
     Prefixes certified;
     Prefixes neighbors;
     bool learns = false;
@@ -61,21 +66,23 @@ class OwnRoutes {
   void look_and_report();
   std::string look(bool is_trial);
   Prefixes wanted_prefixes(const LastResorts& last_resorts);
-  std::vector<PlainRoute> wanted_routes(const std::vector<AssignedAddress>& addresses, const LastResorts& last_resorts);
+  std::string put_discards_under(const Prefixes& prefixes);
   std::vector<PlainRoute> read_own_routes() const;
   void mend_addresses(const std::vector<AssignedAddress>& addresses) const;
 
   unsigned device_;
   Alarm alarm_;
-  std::mutex mutex_;  // for these eight, and held through a look
+  std::mutex mutex_;  // for these ten, and held through a look
   Terms terms_;
   Prefixes others_;
+  DiscardRoutes discards_;
   absl::flat_hash_set<wire::Prefix> held_;  // by the kernel after the last look
   absl::flat_hash_set<wire::Prefix> refused_;
   absl::flat_hash_set<wire::Prefix> weighed_;  // the host's routes by which that look split aggregates
   std::optional<LastResorts> last_resorts_;
   bool is_first_look_ = true;
   std::string last_refusal_;
+  std::atomic<bool> awaits_all_ = true;
   std::atomic<bool> has_lost_ = false;
   std::atomic<bool> is_device_back_ = false;
   std::mutex news_mutex_;  // for these three

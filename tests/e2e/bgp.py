@@ -35,11 +35,20 @@ class Frr:
         self.host.start(f"/usr/lib/frr/{name}", "-P", "0", *files, **QUIET)
         eventually(lambda: stem.with_suffix(".vty").exists() and (self.folder / "zserv").exists(), f"{name} to start")
 
+    def ask(self, *lines):
+        return self.host.run(f"vtysh --vty_socket {self.folder} " + " ".join(f"-c '{line}'" for line in lines))
+
+    def redistribute_the_kernels_routes(self):
+        for family in ("ipv4", "ipv6"):
+            self.ask("configure", "router bgp 64500", f"address-family {family} unicast", "redistribute kernel")
+
+    def known_routes(self):
+        return self.ask("show ip route", "show ipv6 route", "show bgp ipv4 unicast", "show bgp ipv6 unicast")
+
     def announce(self, *prefixes, verb=""):
         for prefix in prefixes:
             family = f"address-family {'ipv6' if ':' in prefix else 'ipv4'} unicast"
-            lines = ["configure", "router bgp 64500", family, f"{verb}network {prefix}"]
-            self.host.run(f"vtysh --vty_socket {self.folder} " + " ".join(f"-c '{line}'" for line in lines))
+            self.ask("configure", "router bgp 64500", family, f"{verb}network {prefix}")
 
     def withdraw(self, *prefixes):
         self.announce(*prefixes, verb="no ")
@@ -73,6 +82,13 @@ class Bird:
             routes = "".join(f"route {p} blackhole; " for p in self.prefixes if (":" in p) == (family == "ipv6"))
             text += f"protocol static own_{family} {{ {family}; {routes}}}\n"
         (self.folder / "bird.conf").write_text(text)
+
+    def redistribute_the_kernels_routes(self):
+        self.fixed = self.fixed.replace("protocol kernel {", "protocol kernel { learn; scan time 1;")
+        self.announce()
+
+    def known_routes(self):
+        return self.host.run(f"cd {self.folder}; birdc -s bird.sock show route")
 
     def announce(self, *prefixes):
         self.prefixes |= set(prefixes)

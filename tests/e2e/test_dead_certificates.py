@@ -67,7 +67,8 @@ def test_a_retired_routers_routes_stay_until_a_reload(mesh: Mesh) -> None:
     start_with_the_prefix(mesh)
     revoke_c(mesh, "--retire")
     stop_c(mesh)
-    mesh["c"].prefixes.remove(PREFIX)
+    mesh.description["routers"].pop()
+    mesh.description["links"].pop()
     await_next_look(mesh, "10.20.0.0/16")
     assert is_routed(mesh)
     assert mesh["a"].ask("reload") == {}

@@ -82,6 +82,30 @@ def test_the_guide_takes_three_bare_hosts_to_a_mesh_that_carries_bgps_routes(hos
     assert hosts["oslo"].run("systemd-analyze verify --man=no tallyd.service") == ""
 
 
+@needs_root
+def test_the_package_discards_packets_for_the_mesh_from_a_boot_until_it_is_purged(tmp_path, package):
+    (tmp_path / "scratch").mkdir()
+    host = BareHost("oslo", tmp_path / "scratch", tmp_path / "home")
+    mesh = re.search(r"```yaml\n(.*?)```", GUIDE, re.S)[1].replace("[10.0.0.0/8]", "[10.0.0.0/8, '2001:db8::/32']")
+    (tmp_path / "home" / "mesh.yaml").write_text(mesh)
+    shutil.copy(package, tmp_path / "home")
+    try:
+        host.run("apt-get install -y ./tallymesh_*.deb && tally keygen mesh.yaml --out mesh", timeout=300)
+        host.run("install -o tallymesh -m 600 mesh/routers/oslo/* /etc/tallymesh/")
+        assert host.run("systemd-analyze verify --man=no tallyd-discard.service sysinit.target") == ""
+        lines = host.run("cat /usr/lib/systemd/system/sysinit.target.wants/tallyd-discard.service").splitlines()
+        unit = dict(line.split("=", 1) for line in lines if re.match(r"\w+=", line))
+        assert "network-pre.target" in unit["Before"] and unit["AmbientCapabilities"] == "CAP_NET_ADMIN"
+        rights = "--clear-groups --inh-caps=-all,+net_admin --ambient-caps=-all,+net_admin"
+        host.run("ip route add unreachable 100.64.0.0/10 proto kernel metric 9999")  # not tallyd's
+        host.run(f"setpriv --reuid {unit['User']} --regid {unit['Group']} {rights} {unit['ExecStart']}")
+        for command, left in (("true", 3), ("dpkg --remove tallymesh", 3), ("dpkg --purge tallymesh", 1)):
+            host.run(command)
+            assert host.run("ip route; ip -6 route").count("unreachable") == left
+    finally:
+        host.close()
+
+
 def test_the_package_holds_the_manuals_and_no_attacker(package):
     contents = output("dpkg-deb", "--contents", package)
     assert all(f"/{page.name}.gz" in contents for page in (ROOT / "packaging" / "man").iterdir())

@@ -1,0 +1,234 @@
+"""No packet for the mesh leaves by the host's default route, whatever has become of tallyd:  upstream - a - b."""
+import contextlib
+import select
+import shutil
+import signal
+import socket
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+from bgp import Bird, Frr
+from namespaces import Host, eventually, needs_root
+from plain_mesh import BIN, Anycast, Mesh, Router
+from test_learned_routes import await_next_look
+from test_own_routes import way
+
+pytestmark = needs_root
+OF_B = {"10.2.0.7", "2001:db8:2::7"}
+BY_BGP = {"203.0.113.0/24": "203.0.113.9", "3fff::/32": "3fff::9"}
+LEARNING = {"routes": [], "learn_routes": True}
+SPEAKERS = pytest.mark.parametrize("speaker", [Frr, Bird])
+
+
+class Edge:
+    """a's default routes lead to a host that takes every packet."""
+
+    def __init__(self, mesh: Mesh) -> None:
+        self.mesh, self.a, self.settings, upstream = mesh, mesh["a"], mesh.description["settings"], Host()
+        mesh.other_hosts.append(upstream)
+        near, far = ([f"198.19.0.{end}/24", f"fd19::{end}/64"] for end in (1, 2))
+        self.a.host.cable("uplink", near, upstream, "to-a", far)
+        self.a.host.run("ip route add default via 198.19.0.2; ip route add default via fd19::2")
+        upstream.run("ip route add default via 198.19.0.1; for v in 4 6; do ip -$v rule add iif to-a table 7; "
+                     "ip -$v route add local default dev lo table 7; done")
+        self.listener = upstream.socket(socket.AF_INET6, socket.SOCK_DGRAM)
+        self.listener.bind(("::", 9000))
+
+    def send(self, address: str) -> None:
+        family = socket.AF_INET6 if ":" in address else socket.AF_INET
+        with self.a.host.socket(family, socket.SOCK_DGRAM) as out, contextlib.suppress(OSError):
+            out.sendto(address.encode(), (address, 9000))
+
+    def in_the_clear(self, *more: str) -> set[str]:
+        """Of b's addresses and these. Their packets have come once later ones for the upstream itself have."""
+        ends, arrived = ["198.19.0.2", "fd19::2"], set()
+        for address in [*OF_B, *more, *ends]:
+            self.send(address)
+        while not arrived.issuperset(ends):
+            assert select.select([self.listener], [], [], 30)[0], "the uplink is down"
+            arrived.add(self.listener.recv(100).decode())
+        return arrived.difference(ends)
+
+    def start(self) -> None:
+        self.mesh.start()
+        eventually(lambda: self.a.egress_for("10.2.0.7") == "b" and all("tally0" in way(self.a, one) for one in OF_B),
+                   "the routes")
+        assert self.a.ask("reload") == {}  # which waits for that look at them to end
+
+    def await_saved(self) -> None:
+        eventually(lambda: "10.2.0.0/16" in (self.a.state / "learned_routes").read_text(), "the routes' file")
+
+    def lose_every_route_to_the_mesh(self) -> None:
+        """As a reboot does."""
+        self.a.kill()
+        self.a.host.run("ip route flush type unreachable; ip -6 route flush type unreachable")
+        assert self.in_the_clear() == OF_B
+
+    def boot(self) -> str:
+        return str(self.a.host.run(f"{BIN}/tallyd --discard --config {self.a.config} || echo status $?"))
+
+
+@pytest.fixture
+def edge(tmp_path: Path) -> Iterator[Edge]:
+    """Not yet started."""
+    with Mesh(tmp_path, {"a-b": 1}) as mesh:
+        yield Edge(mesh)
+
+
+def discards(router: Router) -> set[str]:
+    shown = router.host.run("ip route show type unreachable; ip -6 route show type unreachable")
+    return {line.split()[1] for line in shown.splitlines()}
+
+
+@pytest.mark.parametrize("end", [signal.SIGTERM, signal.SIGKILL], ids=["stopped", "killed"])
+@pytest.mark.parametrize("settings", [{}, LEARNING], ids=["named", "learned"])
+def test_an_edge_that_has_ended_sends_nothing_in_the_clear(edge: Edge, settings: dict, end: signal.Signals) -> None:
+    edge.settings |= settings
+    assert edge.in_the_clear() == OF_B
+    edge.start()
+    assert edge.in_the_clear() == set()
+    edge.a.process.send_signal(end)
+    edge.a.process.wait()
+    assert edge.in_the_clear("192.0.2.9", "3fff::9") == {"192.0.2.9", "3fff::9"}
+    edge.a.start()
+    edge.a.host.run("ping -c 1 -i 0.1 -w 30 10.2.0.1; ping -c 1 -i 0.1 -w 30 2001:db8:2::1")
+
+
+@pytest.mark.parametrize("fault", ["ip link set tally0 down", "sysctl -qw net.ipv6.conf.tally0.disable_ipv6=1"])
+def test_nor_does_one_whose_device_takes_no_routes(edge: Edge, fault: str) -> None:
+    edge.start()
+    edge.a.host.run(fault)
+    assert edge.in_the_clear() == set()
+
+
+@pytest.mark.parametrize("settings", [{}, LEARNING], ids=["named", "learned"])
+def test_nor_does_one_that_has_booted_and_cannot_start(edge: Edge, settings: dict) -> None:
+    edge.settings |= settings
+    edge.start()
+    if settings:
+        edge.await_saved()
+    edge.lose_every_route_to_the_mesh()
+    (edge.a.folder / "router.key").unlink()
+    edge.a.config.write_text(edge.a.config.read_text() + "misspelt: true\n")
+    assert edge.boot() == "" and edge.in_the_clear() == set()
+
+
+def test_only_the_prefixes_that_the_mesh_file_names_fall_back(edge: Edge) -> None:
+    edge.settings |= LEARNING
+    edge.start()
+    edge.await_saved()
+    edge.settings["fallback_routes"] = ["10.0.0.0/8"]
+    edge.mesh.keygen()
+    assert edge.a.ask("reload") == {} and edge.in_the_clear() == set()
+    edge.a.kill()
+    assert edge.in_the_clear() == {"10.2.0.7"}
+    edge.lose_every_route_to_the_mesh()
+    assert edge.boot() == "" and edge.in_the_clear() == {"10.2.0.7"}
+
+
+@pytest.mark.parametrize("step", ["reload", "restart"])
+def test_a_prefix_that_is_taken_out_of_routes_is_the_hosts_again(edge: Edge, step: str) -> None:
+    edge.start()
+    edge.settings["routes"] = ["2001:db8::/32"]
+    edge.mesh.keygen()
+    if step == "restart":
+        edge.a.kill()
+        edge.a.start()
+    else:
+        assert edge.a.ask("reload") == {}
+    assert edge.in_the_clear() == {"10.2.0.7"}
+
+
+def test_a_learned_prefix_outlasts_a_lost_disk_until_a_certificate_says_that_it_has_gone(edge: Edge) -> None:
+    a, b = edge.mesh
+    edge.settings |= LEARNING
+    edge.start()
+    await_next_look(edge.mesh, "10.9.0.0/16")
+    eventually(lambda: "10.9.0.0/16" in discards(a), "its discard route")
+    for router in edge.mesh:
+        router.kill()
+    shutil.rmtree(a.state)
+    a.start()
+    assert a.ask("reload") == {} and edge.in_the_clear("10.9.0.7") == set()
+    b.prefixes.remove("10.9.0.0/16")
+    edge.mesh.keygen()
+    b.start()
+    eventually(lambda: edge.in_the_clear("10.9.0.7") == {"10.9.0.7"}, "that prefix alone to go")
+
+
+def test_an_aggregate_is_discarded_but_for_the_routers_own_customers(edge: Edge) -> None:
+    a, b = edge.mesh
+    own = {"10.1.5.1", "2001:db8:1::9"}  # the host reaches them by its default route
+    del edge.settings["routes"]
+    b.prefixes[:] = ["10.0.0.0/8", "2001:db8::/32"]
+    edge.mesh.keygen()
+    assert edge.boot() == "" and edge.in_the_clear() == set()
+    edge.start()
+    assert edge.boot() == "" and edge.in_the_clear(*own) == own
+    a.kill()
+    assert edge.in_the_clear(*own, "10.200.0.1") == own
+
+
+def test_the_routes_come_back_if_they_are_deleted(edge: Edge) -> None:
+    edge.start()
+    edge.a.host.run("ip route flush type unreachable; ip -6 route flush type unreachable")
+    eventually(lambda: discards(edge.a) == set(edge.settings["routes"]), "the routes")
+
+
+def test_a_router_of_another_mesh_on_the_host_leaves_them_alone(edge: Edge, tmp_path: Path) -> None:
+    edge.start()
+    edge.a.kill()
+    with Mesh(tmp_path / "other", {"a-b": 1}, routes=["100.64.0.0/10"], tun="tally1") as other:
+        other.folder.mkdir()
+        other.keygen()
+        edge.a.host.start(BIN / "tallyd", "--config", other["a"].config)
+        eventually(other["a"].status, "it to start")
+        assert edge.in_the_clear("100.64.0.1") == set()
+
+
+@SPEAKERS
+def test_a_routing_daemon_neither_learns_them_nor_removes_them(edge: Edge, speaker: type[Frr | Bird]) -> None:
+    a, b = edge.mesh
+    edge.settings["routes"] += ["100.64.0.0/10", "fd64::/32"]
+    edge.start()
+    daemon = speaker(a, [b], 100)
+    daemon.redistribute_the_kernels_routes()
+    a.kill()
+    a.host.run("ip route add unreachable 192.0.2.0/24; ip route add unreachable fd77::/32")  # the operator's
+    eventually(lambda: all(one in daemon.known_routes() for one in ("192.0.2.0/24", "fd77::/32")), "it to learn those")
+    eventually(lambda: not any(one in daemon.known_routes() for one in ("100.64.0.0", "fd64::")), "no others")
+    assert edge.in_the_clear("100.64.0.1", "fd64::1") == set()
+
+
+@SPEAKERS
+def test_bgps_prefixes_stay_off_the_default_route_if_routes_names_them(edge: Edge, speaker: type[Frr | Bird]) -> None:
+    """From a boot, through a stop and a withdrawal. The daemon is there first, and resolves next hops all the same."""
+    a, b = edge.mesh
+    anycast = Anycast([b], *BY_BGP)
+    edge.settings["routes"] += list(BY_BGP)
+    edge.mesh.keygen()
+    assert edge.boot() == ""
+    ingress, egress = speaker(a, [b], 100), speaker(b, [a], 100)
+    egress.announce(*BY_BGP)
+    assert edge.in_the_clear(*BY_BGP.values()) == set()
+    b.start()
+    for _ in range(2):
+        a.start()
+        anycast.expect(a, BY_BGP.values(), "b")
+        a.kill()
+        assert edge.in_the_clear(*BY_BGP.values()) == set()
+    a.start()
+    anycast.expect(a, BY_BGP.values(), "b")
+    egress.withdraw(*BY_BGP)
+    anycast.expect(a, BY_BGP.values(), None)
+    assert ingress and edge.in_the_clear(*BY_BGP.values()) == set()
+
+
+def test_a_route_of_frr_to_the_same_prefix_is_installed_and_wins_while_the_router_is_stopped(edge: Edge) -> None:
+    edge.start()
+    edge.a.kill()
+    frr = Frr(edge.a, [], 100)
+    frr.start("staticd", ["ip route 10.0.0.0/8 198.19.0.2 254", "ipv6 route 2001:db8::/32 fd19::2 254"])
+    eventually(lambda: edge.in_the_clear() == OF_B, "FRR's routes to serve")
+    assert discards(edge.a) == set(edge.settings["routes"])
