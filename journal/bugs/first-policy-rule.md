@@ -11,7 +11,7 @@ When red's route in the main table flapped, 8 of red's came out at blue's.
 
 **Second fix.** The notes begin only when `tallyd` hears of the first rule, and packets from before that took the main table. Now the forwarding thread looks, after each run of reads, whether a change of the rules is unread.
 If so, or if a rule for another table has been there since the oldest waiting packet came, a packet passes only if the routes have not changed either, or the notes reach back to it.
-A change counts from the kernel's notice of it, which comes before the call that makes it returns. [The moment before that notice](route-before-its-notice.md) is open.
+A change counts from the kernel's notice of it, which comes before the call that makes it returns. [The moment before that notice](route-before-its-notice.md) was a bug of its own.
 
 **Test.** `test_while_one_sites_route_comes_and_goes...` and the next in [test_routing_tables.py](../../tests/e2e/test_routing_tables.py). The second fails with the programs of a01601c2.
 

@@ -50,7 +50,7 @@ constexpr std::string_view kLogHook = R"(
 
 std::string log_rules(unsigned device) {
   std::string rules;
-  for (const auto& [kind, ip, more] : {std::tuple{"pair4", "ip", ""},
+  for (const auto& [kind, ip, more] : {std::tuple{"pair4", "ip", ". ip protocol"},
                                        {"pair6", "ip6", ". @nh,16,16"},
                                        {"ports4", "ip", ". @th,0,32"},
                                        {"ports6", "ip6", ". @th,0,32"}}) {
@@ -119,8 +119,8 @@ bool NextHopLog::are_rules_unread() const {
 std::vector<NextHopLog::Key> NextHopLog::keys_of(Bytes packet, const wire::IpHeader& header) {
   const bool is_ipv4 = wire::is_ipv4(header.destination);
   const Buffer pair = with_part(with_part({}, as_noted(header.source, is_ipv4)), as_noted(header.destination, is_ipv4));
-  std::vector<Key> keys{
-      {is_ipv4 ? "pair4" : "pair6", is_ipv4 ? pair : with_part(pair, packet.subspan(2, 2)), header.destination}};
+  const Bytes more = is_ipv4 ? packet.subspan(offsetof(iphdr, protocol), 1) : packet.subspan(2, 2);
+  std::vector<Key> keys{{is_ipv4 ? "pair4" : "pair6", with_part(pair, more), header.destination}};
   if (const Bytes ports = noted_ports(packet, is_ipv4); !ports.empty())
     keys.push_back({is_ipv4 ? "ports4" : "ports6", with_part(pair, ports), header.destination});
   return keys;

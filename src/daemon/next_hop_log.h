@@ -21,8 +21,8 @@ class NextHopLog {
     Buffer bytes;
     wire::Address destination;
   };
-  // First its addresses, with an IPv6 flow label. Then, if it shows ports, its addresses with those. A multipath route
-  // may hash by either.
+  // First its addresses, with an IPv4 protocol or an IPv6 flow label. Then, if it shows ports, its addresses with
+  // those. A multipath route may hash by either.
   static std::vector<Key> keys_of(Bytes packet, const wire::IpHeader& header);
 
   // Throws std::runtime_error.

@@ -8,6 +8,7 @@ namespace tallymesh {
 namespace {
 
 constexpr auto kRefusalAlarmSpacing = 60s;
+constexpr auto kLongestPauseOfAFlow = 2s;  // twice the life of a note
 
 }  // namespace
 
@@ -32,27 +33,41 @@ bool TableChoice::choose(Instant now, Bytes packet, uint64_t read) {
   chosen_.clear();
   const auto header = wire::IpHeader::parse(packet);
   if (!header) return true;  // the router counts it
+  admitted_ = *header;
   KernelRoutes::Answers answers = routes_.answers(*header);
+  if (answers.empty()) answers.push_back({header->destination});
   const bool is_changing = may_be_older_than_a_change(read) || was_behind_;
-  if (answers.size() > 1 || is_changing) {
-    if (answers.empty()) answers.push_back({header->destination});
-    admitted_ = *header;
-    for (const NextHopLog::Key& key : NextHopLog::keys_of(packet, *header)) {
-      const bool may_have_unknown_hop = is_changing && log_.has_moved(key).value_or(true);
-      if (!may_have_unknown_hop) chosen_ = common_to_those_taken(key, answers);
-      if (!chosen_.empty()) break;
-    }
-    if (!chosen_.empty()) add_fallbacks(packet, answers);
-    const bool is_noted = log_.has_every_note();
-    if (chosen_.empty() || !is_noted) {
-      chosen_.clear();
-      ++refused_;
-      if (!is_changing && is_noted) raise_alarm(now, *header);
-      return false;
-    }
+  chosen_ = by_the_notes(packet, answers);
+  if (!chosen_.empty()) add_fallbacks(packet, answers);
+  const bool is_noted = log_.has_every_note();
+  if (!chosen_.empty() && is_noted) {
+    admitted_read_ = read;
+    return true;
   }
-  admitted_read_ = read;
-  return true;
+  chosen_.clear();
+  ++refused_;
+  if (!is_changing && is_noted && is_cause_for_alarm(now, packet, answers)) raise_alarm(now, *header);
+  return false;
+}
+
+// A key that has just moved may have gone to a next hop that the copy lacks. So has one with none of the copy's.
+wire::NextHops TableChoice::by_the_notes(Bytes packet, const KernelRoutes::Answers& answers) const {
+  wire::NextHops chosen;
+  for (const NextHopLog::Key& key : NextHopLog::keys_of(packet, admitted_)) {
+    const auto is_taken = [&](const wire::Address& hop) { return log_.has(key, hop).value_or(false); };
+    const auto has_one_taken = [&](const wire::NextHops& hops) { return std::ranges::any_of(hops, is_taken); };
+    if (!chosen.empty() && std::ranges::none_of(answers, has_one_taken)) return {};
+    if (chosen.empty() && !log_.has_moved(key).value_or(true)) chosen = common_to_those_taken(key, answers);
+  }
+  return chosen;
+}
+
+// A flow that has only moved is none, unless it goes on doing so with no change of route.
+bool TableChoice::is_cause_for_alarm(Instant now, Bytes packet, const KernelRoutes::Answers& answers) {
+  if (std::exchange(changes_at_refusal_, routes_.changes()) != routes_.changes()) first_refusal_ = now;
+  if (now - first_refusal_ > kLongestPauseOfAFlow) return true;
+  const auto is_in_doubt = [&](const NextHopLog::Key& key) { return common_to_those_taken(key, answers).empty(); };
+  return answers.size() > 1 && std::ranges::all_of(NextHopLog::keys_of(packet, admitted_), is_in_doubt);
 }
 
 bool TableChoice::may_be_older_than_a_change(uint64_t read) {
@@ -100,8 +115,8 @@ void TableChoice::raise_alarm(Instant now, const wire::IpHeader& header) {
   if (now < next_alarm_) return;
   next_alarm_ = now + kRefusalAlarmSpacing;
   alarm_(fmt::format(
-      "packets from {} to {} are dropped: this host's routing tables differ on their next hop into the mesh, and it "
-      "cannot be told which table they came by. Let one table serve each pair of addresses; see 'ip rule'",
+      "packets from {} to {} are dropped: this host has several routing tables, and it cannot be told by which "
+      "they came into the mesh. Let one table serve each pair of addresses; see 'ip rule'",
       to_text(header.source), to_text(header.destination)));
 }
 

@@ -1,8 +1,7 @@
 // Which of the host's routing tables a packet has come by. Rules may choose by what no packet shows, as a mark or the
-// device that it came in by, and by a source that has been translated since. So they are not copied: where the tables
-// differ about a packet, the kernel is asked which next hop it took. So it is while routes change: the copy may then
-// lack the route that the packet came by, and have only another table's. A packet that is older than the kernel's notes
-// is dropped in both cases.
+// device that it came in by, and by a source that has been translated since. So they are not copied: the kernel is
+// asked which next hop each packet took. That is so even where only one table leads into the mesh, since the kernel
+// uses a new route before it tells of it. A packet that is older than the kernel's notes is dropped.
 #pragma once
 
 #include <functional>
@@ -38,7 +37,9 @@ class TableChoice {
 
  private:
   bool choose(Instant now, Bytes packet, uint64_t read);
+  wire::NextHops by_the_notes(Bytes packet, const KernelRoutes::Answers& answers) const;
   bool may_be_older_than_a_change(uint64_t read);
+  bool is_cause_for_alarm(Instant now, Bytes packet, const KernelRoutes::Answers& answers);
   wire::NextHops common_to_those_taken(const NextHopLog::Key& key, const KernelRoutes::Answers& answers) const;
   void add_fallbacks(Bytes packet, const KernelRoutes::Answers& answers);
   void raise_alarm(Instant now, const wire::IpHeader& header);
@@ -51,11 +52,13 @@ class TableChoice {
   bool may_have_policy_ = true;  // these two as of the last reads
   bool was_behind_ = true;
   wire::IpHeader admitted_;
-  wire::NextHops chosen_;  // for it, if the tables differed
+  wire::NextHops chosen_;  // for it
   uint64_t admitted_read_ = 0;
   uint64_t seen_changes_ = 0;
   uint64_t last_read_in_doubt_ = 0;
   uint64_t refused_ = 0;
+  uint64_t changes_at_refusal_ = 0;
+  Instant first_refusal_{};  // since those changes
   Instant next_alarm_{};
 };
 

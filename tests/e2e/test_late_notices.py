@@ -1,8 +1,10 @@
 """The kernel uses a new route a moment before it tells of it. Here that moment lasts for as long as a file exists."""
 import subprocess
+import time
+from collections.abc import Iterator
 from pathlib import Path
 
-from known_bug import known_bug
+import pytest
 from namespaces import eventually, needs_root
 from plain_mesh import BIN, Mesh, Router
 from test_routing_tables import TO_BLUE, Sites
@@ -42,19 +44,40 @@ def restart_with_late_notices(router: Router, file: Path) -> None:
     eventually(router.status, "the router to answer")
 
 
-def test_a_packet_by_a_route_of_which_the_kernel_has_yet_to_tell_takes_no_other_tables(tmp_path: Path) -> None:
+@pytest.fixture(params=[4, 6])
+def sites(request: pytest.FixtureRequest, tmp_path: Path) -> Iterator[Sites]:
     with Mesh(tmp_path, {"a-red": 1, "a-blue": 1}, dead_time_ms=2000) as mesh:
         sites = Sites(mesh)
         mesh.start()
         restart_with_late_notices(sites.a, tmp_path / "late")
         mesh.converge()
-        sites.begin(4)
+        sites.begin(request.param)
         sites.await_links()
-        sites.ip("route add unreachable {P} metric 9999 table 1020", "rule add pref 100 iif from-blue table 1020")
+        sites.ip("route add unreachable {P} metric 9999 table 1020", "rule add pref 100 iif from-blue table 1020",
+                 "rule add pref 101 iif from-blue unreachable")
         eventually(sites.is_noting_next_hops, "the kernel's notes")
-        assert sites.send("red") == "red"
-        (tmp_path / "late").touch()
-        sites.change(TO_BLUE)
-        seen = {sites.send("blue") for _ in range(20)}
-    with known_bug("route-before-its-notice"):
-        assert "red" not in seen
+        yield sites
+
+
+def test_a_packet_by_a_route_of_which_the_kernel_has_yet_to_tell_takes_no_other_tables(
+    sites: Sites, tmp_path: Path
+) -> None:
+    assert sites.send("red") == "red"
+    (tmp_path / "late").touch()
+    sites.change(TO_BLUE)
+    assert "red" not in {sites.send("blue") for _ in range(20)}
+    assert sites.send("red") == "red" and sites.a.events("alarm") == []
+
+
+def test_nor_does_one_whose_addresses_have_long_gone_by_both(sites: Sites, tmp_path: Path) -> None:
+    """The router has heard that blue's route went, and not that it is back."""
+    sites.nft("nat hook postrouting priority srcnat", "{ip} daddr {P} snat {ip} to {NAT}")
+    sites.nft("filter hook postrouting priority 200", "meta nfproto ipv6 udp dport 9000 @nh,16,16 set 7", chain="d")
+    sites.ip(TO_BLUE)
+    until = time.monotonic() + 1.5  # the kernel notes a move for a second
+    while time.monotonic() < until:
+        assert sites.send("red") in ("red", None) and sites.send("blue") in ("blue", None)
+    sites.ip("route delete {P} via {BLUE} table 1020")
+    (tmp_path / "late").touch()
+    sites.change(TO_BLUE)
+    assert "red" not in {sites.send("blue") for _ in range(5)}

@@ -252,6 +252,41 @@ def test_nor_do_any_that_have_just_moved_to_a_route_which_the_router_has_yet_to_
     assert ("blue", "red") not in sites.collect()
 
 
+def test_a_rule_behind_a_tenants_keeps_its_packets_from_the_main_table_when_its_routes_go(sites: Sites) -> None:
+    sites.ip(TO_BLUE, "rule add pref 100 iif from-blue table 1020", "rule add pref 100 iif from-blue unreachable")
+    assert sites.outcomes() == EACH_ITS_OWN
+    sites.a.kill()
+    sites.a.start()
+    sites.ip("route add {P} via {RED}")
+    sites.await_links()
+    sites.send_burst()
+    assert sites.collect() == {("red", "red")}
+
+
+def test_beside_a_vpns_rule_a_flow_follows_its_route_with_no_alarm(sites: Sites) -> None:
+    sites.a.kill()  # an alarm is not repeated for a minute
+    sites.a.start()
+    sites.mesh.converge()
+    sites.ip("rule add pref 100 table 52")
+    alarms = sites.a.events("alarm")
+    for site in ("red", "blue", "red"):
+        sites.ip(f"route replace {{P}} via {{{site.upper()}}}")
+        assert eventually(lambda: sites.send("red"), "the flow to pass") == site
+    assert sites.a.events("alarm") == alarms
+
+
+def test_beside_a_vpns_rule_a_ping_passes_among_flows_that_a_multipath_route_spreads(sites: Sites) -> None:
+    sites.a.host.run(f"sysctl -qw net.ipv{sites.version}.fib_multipath_hash_policy=1")
+    sites.ip("route replace {P} nexthop via {RED} nexthop via {BLUE}", "rule add pref 100 table 52")
+    eventually(lambda: sites.send("red"), "the kernel's notes")
+    refused = sites.refused()
+    for _ in range(2 * PACKETS):
+        with sites.senders["red"].socket(sites.family, socket.SOCK_DGRAM) as out:
+            out.sendto(b"red", (sites.words["TO"], 9000))
+    sites.senders["red"].run(f"ping -c 1 -W 30 {sites.words['TO']}")
+    assert sites.collect() and sites.refused() == refused
+
+
 def test_a_flush_of_the_hosts_firewall_costs_no_site_a_packet(sites: Sites) -> None:
     sites.ip(TO_BLUE, "rule add pref 100 iif from-blue table 1020")
     flushes = sites.a.host.start("bash", "-ec", "for _ in {1..50}; do nft flush ruleset; sleep 0.01; done")
