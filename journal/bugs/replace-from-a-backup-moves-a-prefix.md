@@ -1,7 +1,6 @@
 # replace-from-a-backup-moves-a-prefix: a key that is replaced from a backup gets the backup's terms
 
-**State:** partly fixed; the rest was tried and failed.
-**Known issue:** `tally keygen --replace` from a backup, into which the routers' files have not been copied, certifies that router's old links and prefixes again. If you install those files before you hand over the pardon, against the guide, the router can take the packets of a prefix's present owner.
+**State:** fixed.
 
 **Found by.** The author of the fix for [pardon-from-a-backup-moves-a-prefix](pardon-from-a-backup-moves-a-prefix.md). A second reader showed it on real routers.
 
@@ -21,17 +20,7 @@ A second reader checked the changed test, which demands the refusal.
 It costs 34 bytes in a pardon, and that flag where a key and its terms change together. Pardons of earlier releases have no hash, and are not checked so.
 `test_a_pardon_from_a_backup_is_refused_also_where_the_folder_is_not_at_hand` was the expected failure. `-k must_say_so` tests the flag.
 
-**What is left.** A new key links without its pardon, and its certificate then replaces the one that would show the difference. `-k installed_before_its_pardon` is expected to fail.
-
-**Tried: a new key with other prefixes waits for its pardon.** With [the patch](replace-from-a-backup-moves-a-prefix.patch), a router keeps the old key's certificate until the pardon comes. Seven real routers ran once in each case:
-
-| after the new files were installed | routers that took the backup's certificate | the pardon |
-|---|---|---|
-| nothing restarted | none | was refused, as it should be |
-| one neighbour restarted | that one only | passed |
-| both neighbours restarted | those two only | passed |
-| all restarted | all | passed |
-
-Routers keep certificates in memory, so one restart defeats the check, and leaves them with different maps. It was not kept. To store them would not help a router with an empty disk.
-
 A second reader checked that the former expected failure now demands the refusal, and that nothing was handed over.
+
+**Third fix.** A new key links without its pardon, so neither check ran if its files were installed first. A new key's certificate now says which serial its terms were copied from, and the present owner's certificate withdraws the prefix from all terms older than the move: see [whose prefix it is](../prefix-owners.md). It costs 7 bytes.
+`test_a_key_that_is_replaced_from_a_backup_wins_no_prefix_back` in `test_prefix_owners.py` fails without it. The backup's [other terms](replace-from-a-backup-brings-old-terms.md) still come back that way.

@@ -42,6 +42,10 @@ pb::Certificate certificate_of(const CertificateTerms& terms) {
   certificate.set_mesh_size(terms.mesh_size);
   certificate.set_founded(terms.founded);
   certificate.set_next_id(terms.next_id);
+  certificate.mutable_withdrawals()->Add(terms.withdrawals.begin(), terms.withdrawals.end());
+  certificate.mutable_more_specifics()->Add(terms.more_specifics.begin(), terms.more_specifics.end());
+  certificate.mutable_source_prefixes()->Add(terms.source_prefixes.begin(), terms.source_prefixes.end());
+  if (!terms.prefixes.empty()) certificate.set_source_check(terms.source_check);
   return certificate;
 }
 
@@ -61,6 +65,7 @@ std::string terms_in(pb::Certificate certificate) {
   set_keys(certificate, {});
   certificate.clear_generation();
   certificate.clear_serial();
+  certificate.clear_terms_serial();
   certificate.clear_identity();
   certificate.clear_next_id();
   certificate.clear_mesh_size();

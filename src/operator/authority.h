@@ -36,6 +36,10 @@ struct CertificateTerms {
   uint32_t mesh_size = 0;
   Epoch founded = 0;
   uint32_t next_id = 0;
+  std::vector<pb::Certificate::Withdrawal> withdrawals{};
+  std::vector<std::string> more_specifics{};
+  std::vector<std::string> source_prefixes{};
+  pb::Certificate::SourceCheck source_check = pb::Certificate::REPORT;
 };
 
 // Without its identity, which is signed too.

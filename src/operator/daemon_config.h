@@ -70,6 +70,13 @@ struct DaemonConfig {
 
 std::vector<wire::Prefix> certified_prefixes(const DaemonConfig& config);
 
+// Whether `metrics` is every address of an edge, or one within its prefixes. Its device then says nothing of who asks.
+bool has_metrics_among_customers(const DaemonConfig& config);
+inline constexpr std::string_view kMetricsAmongCustomers =
+    "'metrics' is an address that customers could reach, so it answers only this host and the underlay devices. If "
+    "Prometheus asks by another device, give 'metrics' a management address outside the router's prefixes, or add "
+    "that device to 'underlay_devices'";
+
 // Makes them absolute, as they are meant in a file in that folder.
 void resolve_paths(const std::filesystem::path& folder, DaemonConfig& config);
 
@@ -90,6 +97,8 @@ void require_reachable(const Endpoint& neighbor, const Yaml& source);
 std::vector<wire::Prefix> read_prefixes(const Yaml& list);
 crypto::PublicKeys read_public_half(const Yaml& value);
 void read_settings(const Yaml& mapping, DaemonConfig& config);
+// Apart from that, by which keygen also reads the files that an earlier release has written.
+void require_distinct_customers(const Yaml& mapping);
 extern const std::vector<std::string_view> kSettingKeys;
 
 // Empty if a running daemon can take the new configuration.

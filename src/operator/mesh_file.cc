@@ -34,14 +34,17 @@ DaemonConfig shared_config(const Yaml& root) {
   }
   root["settings"].allow_keys(kSettingKeys);
   read_settings(root["settings"], config);
+  require_distinct_customers(root["settings"]);
   return config;
 }
 
 CertificateTerms shared_terms(const Yaml& protocol) {
-  protocol.allow_keys({"k", "max_compromised"});
+  protocol.allow_keys({"k", "max_compromised", "check_sources"});
   CertificateTerms terms;
   terms.max_adjacent = protocol["k"].integer_or(terms.max_adjacent, 1, 3);
   terms.max_compromised = protocol["max_compromised"].integer_or(terms.max_adjacent, 1, limits::kHighestF);
+  if (const Yaml check = protocol["check_sources"])
+    terms.source_check = check.boolean() ? pb::Certificate::DROP : pb::Certificate::ALLOW;
   return terms;
 }
 
@@ -64,7 +67,8 @@ class MeshReader {
 
  private:
   void add_router(const Yaml& entry) {
-    entry.allow_keys({"name", "key", "address", "listen", "prefixes", "site", "lat", "lon", "customers", "settings"});
+    entry.allow_keys({"name", "key", "address", "listen", "prefixes", "source_prefixes", "site", "lat", "lon",
+                      "customers", "settings"});
     MeshRouter router = shared_;
     router.line = entry.line();
     router.terms.name = read_name(entry["name"]);
@@ -74,10 +78,13 @@ class MeshReader {
     if (entry["key"]) router.own_key = read_public_half(entry["key"]);
     for (const auto& prefix : read_prefixes(entry["prefixes"]))
       router.terms.prefixes.push_back(to_text(certified_.emplace_back(prefix)));
+    for (const auto& prefix : read_prefixes(entry["source_prefixes"]))
+      router.terms.source_prefixes.push_back(to_text(prefix));
     router.config.listen = read_address(entry["address"]);
     if (router.terms.prefixes.empty() || !entry["customers"].boolean_or(true)) router.config.tun.clear();
     entry["settings"].allow_keys(kSettingKeys);
     read_settings(entry["settings"], router.config);
+    require_distinct_customers(entry["settings"]);
     if (!router.terms.prefixes.empty() && !entry["customers"].boolean_or(true) && router.config.tun.empty())
       entry["customers"].fail(
           "this router would draw traffic for its 'prefixes' and discard it: remove one of the two");

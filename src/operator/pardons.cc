@@ -6,6 +6,7 @@
 #include "operator/key_folder.h"
 #include "operator/keygen.h"
 #include "operator/shown_name.h"
+#include "wire/certificate.h"
 
 namespace tallymesh {
 namespace {
@@ -125,6 +126,7 @@ Replacement replace_key(const fs::path& path, const std::string& router, const R
   if (!keys) throw BadInput(std::string("--new-key: ") + kNoPublicHalf);
   require_unused(*keys, folder);
   const uint32_t generation = std::max(old.generation(), folder.pardoned(router));
+  old.set_terms_serial(wire::serial_of_terms(old));  // this may be a backup, and must win no prefix back
   old.set_serial(std::max(old.serial() + generation - old.generation(), folder.next_serial() - 1));
   old.set_generation(generation);
   const pb::Signed envelope = rekey_certificate(old, *keys, folder.signer());

@@ -2,8 +2,6 @@
 
 #include <gtest/gtest.h>
 
-#include "base/codec.h"
-
 namespace tallymesh::forward {
 namespace {
 
@@ -28,9 +26,7 @@ class EgressesTest : public testing::Test {
   }
 
   bool is_spoofed(int ingress, const std::string& source) {
-    Buffer packet = {0x45, 0, 0, 20, 0, 0, 0, 0, 255, 17, 0, 0};
-    for (const wire::Address& one : {address(source), address("10.0.0.1")}) append(packet, Bytes(one).last(4));
-    return egresses.has_anothers_source(packet, wire::router_id(ingress));
+    return egresses.other_owner(address(source), wire::router_id(ingress)).has_value();
   }
 
   static constexpr int kNone = -1;
@@ -124,14 +120,18 @@ TEST_F(EgressesTest, TheHostsFirstNextHopThatIsInReachWinsAndNoDefaultRouteResol
   EXPECT_EQ(egress("203.0.113.1"), kNone);
 }
 
-TEST_F(EgressesTest, AnotherNextHopGoesBeforeTheRouterThatInheritsADeadOnesAddress) {
+TEST_F(EgressesTest, AnotherNextHopMayStandInForADeadGatewayButNoAggregate) {
   certify(1, routing::kBarred, {"10.1.0.0/16"});
   certify(2, 20, {"10.2.0.0/16"});
   certify(3, 10, {"10.0.0.0/8"});
   next_hops = {address("10.1.0.1"), address("10.2.0.1")};
   EXPECT_EQ(egress("203.0.113.1"), 2);
   distances[2] = routing::kBarred;
-  EXPECT_EQ(egress("203.0.113.1"), 3);
+  EXPECT_EQ(egress("203.0.113.1"), 2) << "which is out of reach";
+  next_hops = {address("10.1.0.1")};
+  dead = {1};
+  EXPECT_EQ(egress("203.0.113.1"), 1);
+  EXPECT_EQ(egress("10.1.0.1"), 3) << "a route without a gateway";
 }
 
 }  // namespace

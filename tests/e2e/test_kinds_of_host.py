@@ -14,7 +14,7 @@ import pytest
 from bgp import Bird, Frr
 from namespaces import Host, eventually, needs_root
 from plain_mesh import Mesh
-from test_egress_host import send_through, tally, udp
+from test_egress_host import ANY_SOURCE, send_through, tally, udp
 
 pytestmark = needs_root
 PORT, FORWARDED_PORT, MARK, USER = 8000, 8080, 7, 1000
@@ -182,6 +182,7 @@ class Edge:
 @pytest.mark.parametrize("kind", KINDS)
 def test_what_the_guides_allow_arrives_and_what_they_forbid_does_not(tmp_path: Path, kind: str) -> None:
     with Mesh(tmp_path, {"a-c": 1, "a-b": 1}, dead_time_ms=1000) as mesh, contextlib.ExitStack() as stack:
+        mesh.entry("c")["source_prefixes"] = ANY_SOURCE
         edge = Edge(mesh, KINDS[kind])
         steps: list[Callable[[], None]] = [edge.start, edge.reload, edge.a.crash_service, edge.stop_and_start,
                                            edge.reload_firewall]

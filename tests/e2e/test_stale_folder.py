@@ -122,7 +122,7 @@ def test_a_key_from_a_backup_brings_no_old_terms_back_though_it_is_installed_bef
     new = (mesh.folder / "d/router.cert").read_bytes().hex()
     wait_until(lambda: all(new in ask(mesh.socket(name), "signed")["certificates"] for name in "abc"))
     done = tally("pardon", "--file", pardon, *mesh.sockets(*"abc"), check=False)
-    with known_bug("replace-from-a-backup-moves-a-prefix"):
+    with known_bug("replace-from-a-backup-brings-old-terms"):
         assert "older than the certificate" in done.stderr
 
 

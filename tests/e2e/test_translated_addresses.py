@@ -7,7 +7,7 @@ from collections.abc import Iterator
 import pytest
 from namespaces import needs_root
 from plain_mesh import Mesh
-from test_egress_host import checksum, customer_of, ip, ping, send_through, tally, udp
+from test_egress_host import ANY_SOURCE, checksum, customer_of, ip, ping, send_through, tally, udp
 
 pytestmark = needs_root
 DATAGRAMS = itertools.count(1)  # a forged fragment spoils its number for a minute
@@ -19,6 +19,7 @@ FAMILIES = pytest.mark.parametrize(
 @pytest.fixture(scope="module")
 def mesh(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Mesh]:
     with Mesh(tmp_path_factory.mktemp("mesh"), {"a-b": 1, "a-c": 1}) as mesh:
+        mesh.entry("c")["source_prefixes"] = ANY_SOURCE
         a = mesh["a"]
         a.host.run("sysctl -qw net.ipv4.ip_forward=1 net.ipv4.conf.{all,default}.rp_filter=0")
         rules = f"ip daddr 10.1.0.100 dnat ip to {a.address}; ip6 daddr 2001:db8:1::100 dnat ip6 to {a.address6}"

@@ -10,7 +10,7 @@ import pytest
 from known_bug import known_bug
 from namespaces import Host, eventually, needs_root
 from plain_mesh import Mesh, Router
-from test_egress_host import customer_of, ip, send_through, tally, too_big, udp
+from test_egress_host import ANY_SOURCE, customer_of, ip, send_through, tally, too_big, udp
 from test_translated_addresses import fragments_of
 
 pytestmark = needs_root
@@ -22,6 +22,7 @@ BEYOND_B = {4: "203.0.113.9", 6: "3fff::9"}  # certified to b, but in none of a'
 @pytest.fixture
 def mesh(tmp_path: Path) -> Iterator[Mesh]:
     with Mesh(tmp_path, {"a-b": 1, "a-c": 1}) as mesh:
+        mesh.entry("c")["source_prefixes"] = ANY_SOURCE
         mesh["b"].prefixes.extend(["203.0.113.0/24", "3fff::/32"])
         for address in BEYOND_B.values():
             mesh["b"].host.run(f"ip address add {address} dev lo")

@@ -4,6 +4,14 @@
 #include <google/protobuf/wire_format_lite.h>
 
 namespace tallymesh::wire {
+namespace {
+
+bool is_of_others_prefixes(int field) {
+  return field == pb::Certificate::kWithdrawalsFieldNumber || field == pb::Certificate::kMoreSpecificsFieldNumber ||
+         field == pb::Certificate::kSourcePrefixesFieldNumber;
+}
+
+}  // namespace
 
 pb::Certificate abridged(const Certificate& certificate, int most_prefixes) {
   using Wire = google::protobuf::internal::WireFormatLite;
@@ -13,7 +21,8 @@ pb::Certificate abridged(const Certificate& certificate, int most_prefixes) {
   int prefixes = 0;
   for (int begin = 0; const uint32_t tag = input.ReadTag(); begin = input.CurrentPosition()) {
     if (!Wire::SkipField(&input, tag)) break;
-    if (Wire::GetTagFieldNumber(tag) != pb::Certificate::kPrefixesFieldNumber || prefixes++ < most_prefixes)
+    const int field = Wire::GetTagFieldNumber(tag);
+    if (field == pb::Certificate::kPrefixesFieldNumber ? prefixes++ < most_prefixes : !is_of_others_prefixes(field))
       kept.append(body, begin, input.CurrentPosition() - begin);
   }
   pb::Certificate message;

@@ -6,7 +6,7 @@
 
 namespace tallymesh::wire {
 
-// As Certificate::message(), with only its first few prefixes.
+// As Certificate::message(), with only its first few prefixes, and none of other routers'.
 pb::Certificate abridged(const Certificate& certificate, int most_prefixes);
 
 }  // namespace tallymesh::wire

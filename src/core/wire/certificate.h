@@ -57,6 +57,7 @@ struct Certificate {
   pb::Signed envelope;
   std::vector<std::pair<RouterId, Circuit>> circuits;  // apart from the links, of which few have any
   std::vector<uint16_t> name_prints;                   // of the neighbours, in the order of `links`
+  pb::Certificate::SourceCheck source_check = pb::Certificate::REPORT;
 
   // Does not check the signature. Empty if a field is out of range.
   static std::optional<Certificate> read(const pb::Signed& envelope);
@@ -72,6 +73,11 @@ struct Certificate {
   // Empty for a plain link.
   std::vector<Circuit> circuits_to(RouterId neighbor) const;
 };
+
+// When the operator last wrote its terms from the mesh file.
+inline uint32_t serial_of_terms(const pb::Certificate& certificate) {
+  return certificate.terms_serial() != 0 ? certificate.terms_serial() : certificate.serial();
+}
 
 // Fills in the identity, and signs both.
 pb::Signed certify(pb::Certificate certificate, const crypto::SecretKey& operator_key);

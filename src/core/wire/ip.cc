@@ -108,8 +108,7 @@ Buffer fragmentation_needed(Bytes packet, uint16_t mtu) {
 }
 
 Buffer packet_too_big(Bytes packet, uint16_t mtu) {
-  const bool is_error = packet[6] == kIcmpv6 && packet.size() > kIpv6Header && packet[kIpv6Header] < 128;
-  if (is_error || packet[8] == 0xff || packet[24] == 0xff) return {};
+  if (is_icmp_error(packet) || packet[8] == 0xff || packet[24] == 0xff) return {};
   Buffer answer = {0x60, 0, 0, 0, 0, 0, kIcmpv6, 64};
   append(answer, packet.subspan(24, 16));
   append(answer, packet.subspan(8, 16));
@@ -186,6 +185,13 @@ bool is_network_control(Bytes packet) {
   const int dscp = is_version_4(packet) ? packet[1] >> 2 : get16(packet, 0) >> 6 & 63;
   const uint8_t protocol = packet[is_version_4(packet) ? 9 : 6];
   return dscp == 48 && (protocol == kTcp || protocol == kUdp);
+}
+
+bool is_icmp_error(Bytes packet) {
+  if (!is_version_4(packet)) return packet[6] == kIcmpv6 && packet.size() > kIpv6Header && packet[kIpv6Header] < 128;
+  const size_t size = ipv4_header_size(packet);
+  return packet[9] == kIcmp && (get16(packet, 6) & (kMoreFragments | kOffsetMask)) == 0 && size < packet.size() &&
+         std::ranges::count(kIcmpErrors, packet[size]) > 0;
 }
 
 void mark_congested(Buffer& packet) {

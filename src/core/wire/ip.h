@@ -147,6 +147,9 @@ inline bool is_from_its_link(Bytes packet) {
 // TCP or UDP that is marked CS6, as routing daemons mark theirs (RFC 4594). Not ICMP, whose answers take any mark.
 bool is_network_control(Bytes packet);
 
+// One that is whole, and has no IPv6 extension header.
+bool is_icmp_error(Bytes packet);
+
 // Sets ECN's "congestion experienced" (RFC 3168).
 void mark_congested(Buffer& packet);
 
