@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "base/codec.h"
+#include "known_bug.h"
 #include "link/fullness.h"
 
 namespace tallymesh::link {
@@ -319,6 +320,12 @@ TEST(Queue, ExpeditedPacketsGetNoMoreThanTheirIngresssShare) {
   std::array sources{Source{from(1, Class::kExpedited), 20000}, Source{from(2), 900}};
   offer(sources);
   EXPECT_EQ(sources[1].passed, 5 * 900);
+}
+
+TEST(Queue, ExpeditedPacketsThatFitTheLinkLoseNothingToAnotherIngresssBulk) {
+  std::array sources{Source{from(1, Class::kExpedited), 1400}, Source{from(2), 2000}};
+  offer(sources);
+  known_bug("voice-loses-to-bulk", [&] { EXPECT_EQ(sources[0].passed, 5 * 1400); });
 }
 
 TEST(Queue, MarksBeforeItDropsIfThePacketsCanBeMarked) {
