@@ -51,6 +51,7 @@ customers:
 observe_only: false
 
 # Serve Prometheus's /metrics here. Off if left out. There is no authentication, so choose a management address.
+# An edge answers only its own host, its underlay devices, and the device of an address that is outside its prefixes.
 metrics: 127.0.0.1:9475      # restart
 
 # Answer the questions of `tally` on other hosts here, over TLS, and take no orders. Off if left out.

@@ -248,6 +248,30 @@ constexpr std::string_view kRulesOfFlows = R"(
   }}
 )";
 
+// The metrics name customers, and have no login. A host takes a packet for any of its addresses by any device, so it is
+// the device that counts. A customer may also ask another router by way of the underlay: no answer then enters the
+// mesh, and this router passes no such question to its neighbours, as it may have translated the source.
+constexpr std::string_view kRulesOfMetrics = R"(
+  chain scrapers {{
+    iif {tun} counter drop comment "asks for the metrics through the mesh"
+    iiftype loopback accept
+    {by_wires}
+    {by_its_own_device}
+    counter drop comment "asks for the metrics by a device that may have customers"
+  }}
+  chain metrics_in {{ type filter hook input priority filter - 1; {to_listener} tcp dport {port} goto scrapers; }}
+  chain metrics_out {{
+    type filter hook postrouting priority srcnat - 1
+    meta iif > 0 accept
+    oif {tun} {from_listener} tcp sport {port} counter drop comment "would show the metrics through the mesh"
+  }}
+  chain metrics_of_neighbors {{
+    {by_wires}
+    {to_neighbors}
+  }}
+  chain metrics_onward {{ type filter hook forward priority filter - 1; tcp dport {port} goto metrics_of_neighbors; }}
+)";
+
 constexpr std::string_view kWarned = "7475:7475";
 constexpr std::string_view kReturnErrors = R"(
     icmp type { destination-unreachable, time-exceeded, parameter-problem } return
@@ -305,6 +329,26 @@ std::string match_listener(const wire::Address& listen, std::string_view end) {
   return fmt::format("{} {} {}", wire::is_ipv4(listen) ? "ip" : "ip6", end, to_text(listen));
 }
 
+// A device that is only guessed to be a wire may be the customers'.
+std::string rules_of_metrics(unsigned tun, const FirewallPolicy& policy, const Wires::Found& wires) {
+  if (!policy.metrics || is_loopback(policy.metrics->address)) return "";
+  const wire::Address& address = policy.metrics->address;
+  const auto listener = [&](std::string_view end) {
+    if (!is_unspecified(address)) return match_listener(address, end);
+    return std::string(wire::is_ipv4(address) ? "meta nfproto ipv4" : "");
+  };
+  std::string to_neighbors;
+  for (const auto& [name, endpoint] : policy.neighbors)
+    to_neighbors +=
+        match_listener(endpoint.address, "daddr") + " counter drop comment \"asks for a neighbour's metrics\"\n";
+  return fmt::format(
+      kRulesOfMetrics, fmt::arg("tun", is_one_of({tun})), fmt::arg("port", policy.metrics->port),
+      fmt::arg("by_wires", wires.doubts.empty() ? rules_for(wires, "iif", "accept") : ""),
+      fmt::arg("by_its_own_device", policy.has_management_address ? "fib daddr . iif type local accept" : ""),
+      fmt::arg("to_listener", listener("daddr")), fmt::arg("from_listener", listener("saddr")),
+      fmt::arg("to_neighbors", to_neighbors));
+}
+
 }  // namespace
 
 std::string firewall_rules(unsigned tun, const FirewallPolicy& policy, const Wires::Found& wires, bool clears_marks) {
@@ -317,19 +361,21 @@ std::string firewall_rules(unsigned tun, const FirewallPolicy& policy, const Wir
                                     match_listener(policy.listen.address, "saddr"));
   }
   return fmt::format(
-      kRules, fmt::arg("from_other_ports", from_other_ports),
-      fmt::arg("clearing", clears_marks ? "ip dscp set cs0; ip6 dscp set cs0" : ""), fmt::arg("tun", is_one_of({tun})),
-      fmt::arg("warned", kWarned), fmt::arg("return_errors", kReturnErrors),
-      fmt::arg("of_each_family", rules_of_family(4, is_one_of({tun})) + rules_of_family(6, is_one_of({tun}))),
-      fmt::arg("onto_wires",
-               rules_for(wires, "oif", R"(counter drop comment "would fill a link's wire, past its queue")")),
-      fmt::arg("answered_by_wires", rules_for(wires, "fib saddr oif", "goto answered_by_a_wire")),
-      fmt::arg("from_wires", rules_for(wires, "iif", "accept")),
-      fmt::arg("answers_onto_wires", rules_for(wires, "oif", "goto may_be_an_answer")),
-      fmt::arg("errors_onto_wires", rules_for(wires, "oif", "goto errors_onto_a_wire")),
-      fmt::arg("about_neighbors", about_neighbors), fmt::arg("noted", kNoted), fmt::arg("all_noted", kAllNoted),
-      fmt::arg("port", policy.listen.port), fmt::arg("to_listener", match_listener(policy.listen.address, "daddr")),
-      fmt::arg("from_listener", match_listener(policy.listen.address, "saddr")));
+             kRules, fmt::arg("from_other_ports", from_other_ports),
+             fmt::arg("clearing", clears_marks ? "ip dscp set cs0; ip6 dscp set cs0" : ""),
+             fmt::arg("tun", is_one_of({tun})), fmt::arg("warned", kWarned), fmt::arg("return_errors", kReturnErrors),
+             fmt::arg("of_each_family", rules_of_family(4, is_one_of({tun})) + rules_of_family(6, is_one_of({tun}))),
+             fmt::arg("onto_wires",
+                      rules_for(wires, "oif", R"(counter drop comment "would fill a link's wire, past its queue")")),
+             fmt::arg("answered_by_wires", rules_for(wires, "fib saddr oif", "goto answered_by_a_wire")),
+             fmt::arg("from_wires", rules_for(wires, "iif", "accept")),
+             fmt::arg("answers_onto_wires", rules_for(wires, "oif", "goto may_be_an_answer")),
+             fmt::arg("errors_onto_wires", rules_for(wires, "oif", "goto errors_onto_a_wire")),
+             fmt::arg("about_neighbors", about_neighbors), fmt::arg("noted", kNoted), fmt::arg("all_noted", kAllNoted),
+             fmt::arg("port", policy.listen.port),
+             fmt::arg("to_listener", match_listener(policy.listen.address, "daddr")),
+             fmt::arg("from_listener", match_listener(policy.listen.address, "saddr"))) +
+         rules_of_metrics(tun, policy, wires);
 }
 
 }  // namespace tallymesh

@@ -75,6 +75,7 @@ void check_addresses(const DaemonConfig& config, std::vector<std::string>& warni
   if (const std::string fault = check_listen(config); !fault.empty()) warnings.push_back(fault);
   if (config.metrics && is_foreign_address(config.metrics->address))
     warnings.push_back(lacks_address("metrics", *config.metrics, "none can be scraped without it"));
+  if (has_metrics_among_customers(config)) warnings.emplace_back(kMetricsAmongCustomers);
 }
 
 void check_underlay_device(const std::string& device, std::vector<std::string>& warnings) {

@@ -44,6 +44,8 @@ struct FirewallPolicy {
         neighbors(config.neighbors),
         sources(config.sources),
         bundles(far_ends_of_bundles(config)),
+        metrics(config.metrics),
+        has_management_address(!has_metrics_among_customers(config)),
         underlay_devices(config.underlay_devices),
         ways_file(config.state_dir / "wires"),
         longest_silence(limits::kMostDeadTimes * std::max(config.router.dead_time, limits::kIdleDeadTime)) {}
@@ -53,6 +55,8 @@ struct FirewallPolicy {
   std::map<std::string, Endpoint> neighbors;
   std::map<std::string, wire::Address> sources;
   std::vector<Endpoint> bundles;
+  std::optional<Endpoint> metrics;
+  bool has_management_address;  // for those
   std::optional<std::vector<std::string>> underlay_devices;
   std::filesystem::path ways_file;  // so that a restart while a wire is down does not forget it
   Duration longest_silence;         // that a session outlives
