@@ -17,6 +17,17 @@ std::string date_of(uint64_t unix_seconds) {
   return fmt::format("{:%F %T} UTC", fmt::gmtime(seconds));
 }
 
+// Empty for most certificates.
+std::string effect_on_others(const pb::Certificate& says) {
+  std::string text;
+  if (!says.source_prefixes().empty())
+    text += fmt::format(", with source_prefixes [{}]", fmt::join(says.source_prefixes(), " "));
+  if (says.source_check() == pb::Certificate::ALLOW) text += ", with check_sources off";
+  for (const auto& one : says.withdrawals())
+    text += fmt::format(", taking [{}] from the router with id {}", fmt::join(one.prefixes(), " "), one.router());
+  return text;
+}
+
 std::string described(const pb::Certificate& says) {
   std::vector<std::string> links;
   for (const pb::Certificate::Link& link : says.links()) links.push_back(link.name());
@@ -25,9 +36,9 @@ std::string described(const pb::Certificate& says) {
   return fmt::format(
       "the certificate of {}, generation {}, serial {} ({}), for the key {}, with max_compromised {}, links to [{}] "
       "and "
-      "prefixes [{}]",
+      "prefixes [{}]{}",
       says.name(), says.generation(), says.serial(), date, to_hex(as_bytes(says.key())), says.max_compromised(),
-      fmt::join(links, " "), fmt::join(says.prefixes(), " "));
+      fmt::join(links, " "), fmt::join(says.prefixes(), " "), effect_on_others(says));
 }
 
 std::string described(const pb::Pardon& says) {

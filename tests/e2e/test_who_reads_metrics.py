@@ -70,6 +70,15 @@ def test_a_management_address_answers_only_by_its_own_device(network: Network) -
     assert not network.is_warned_of()
 
 
+def test_so_does_one_of_ipv6(network: Network) -> None:
+    for host, device, address in ((network.a.host, "c172.16.0", "fd16::1"), (network.prometheus, "to-router", "fd16::2"),
+                                  (network.a.host, "c10.1.7", "fd17::1"), (network.near, "to-router", "fd17::2")):
+        host.run(f"ip address add {address}/64 dev {device} nodad")
+    network.start("[fd16::1]:9475")
+    network.near.run("ip route add default via fd17::1; ping -c 1 -i 0.1 -w 30 fd16::1")
+    assert reads(network.prometheus, "fd16::1", 30) and not reads(network.near, "fd16::1")
+
+
 def test_the_address_of_a_customers_port_is_no_management_address(network: Network) -> None:
     network.start(f"{PORT}:9475")
     assert reads(network.a.host, PORT, 30) and not reads(network.near, PORT)
