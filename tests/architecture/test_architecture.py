@@ -16,7 +16,7 @@ LAB_ONLY = ["attack", "checks", "lab", "node", "sim", "scenario"]
 PURE_C = re.compile(
     r"(__)?(mem|str)[a-z]+(_chk)?|bcmp|abort|(exp|ldexp|log|pow|sqrt|ceil|floor|l?l?round|fmod)2?f?|inet_[pn]to[np]"
     r"|crypto_(?!\w*(keygen|(?<!seed_)keypair))\w+|sodium_\w+|randombytes_buf_deterministic"
-    r"|aes_\w+|ghash\w*|imb_\w+|(alloc|init|free)_mb_mgr\w*|HighwayHash64"
+    r"|aes_\w+|ghash\w*|imb_\w+|(alloc|init|free)_mb_mgr\w*"
     r"|_Unwind_Resume|__cxa_\w+|__gxx_personality_v0|__dso_handle|__dynamic_cast|__libc_single_threaded|__assert_fail"
     r"|__stack_chk_fail|__(popcount|u?div|u?mod)[dt]i[23]|__cpu_\w+|__tls_get_addr|_GLOBAL_OFFSET_TABLE_|__[a-z]+san_\w+"
 )

@@ -1,6 +1,5 @@
 #include "crypto/fast.h"
 
-#include <highwayhash/c_bindings.h>
 #include <highwayhash/highwayhash_target.h>
 #include <intel-ipsec-mb.h>
 #include <sodium.h>
@@ -13,11 +12,18 @@
 namespace tallymesh::crypto {
 namespace {
 
+// The library goes by what the processor lists. The compiler's test also asks whether the system has switched it on.
+uint64_t features_switched_off() {
+  return (__builtin_cpu_supports("avx") ? 0 : IMB_FEATURE_AVX | IMB_FEATURE_AVX2) |
+         (__builtin_cpu_supports("avx512f") ? 0 : IMB_FEATURE_AVX512_SKX);
+}
+
 // Only its table of functions for this processor is used, and those keep no state.
 IMB_MGR* library() {
   static const std::unique_ptr<IMB_MGR, decltype(&free_mb_mgr)> manager = [] {
     require_instructions();
     IMB_MGR* created = alloc_mb_mgr(0);
+    created->features &= ~features_switched_off();
     init_mb_mgr_auto(created, nullptr);
     return std::unique_ptr<IMB_MGR, decltype(&free_mb_mgr)>(created, free_mb_mgr);
   }();
@@ -73,10 +79,13 @@ WideMac::Value WideMac::operator()(Bytes bytes) const {
 
 uint64_t LongMac::operator()(Bytes bytes) const {
   const highwayhash::HHKey key{key_[0], key_[1], key_[2], key_[3]};
-  // The library's own choice of instructions, at every call, would add a fifth to a short input's time.
-  if (!__builtin_cpu_supports("avx2")) return HighwayHash64(key, as_text(bytes).data(), bytes.size());
+  // The library's own choice of instructions takes AVX2 where that is switched off, and slows a short input by a fifth.
   uint64_t value = 0;
-  highwayhash::HighwayHash<HH_TARGET_AVX2>()(key, as_text(bytes).data(), bytes.size(), &value);
+  if (__builtin_cpu_supports("avx2")) {
+    highwayhash::HighwayHash<HH_TARGET_AVX2>()(key, as_text(bytes).data(), bytes.size(), &value);
+  } else {
+    highwayhash::HighwayHash<HH_TARGET_SSE41>()(key, as_text(bytes).data(), bytes.size(), &value);
+  }
   return value;
 }
 
