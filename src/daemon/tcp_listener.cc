@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <asio/ip/v6_only.hpp>
 #include <asio/post.hpp>
 
 namespace tallymesh {
@@ -19,6 +20,7 @@ TcpListener::TcpListener(asio::thread_pool& thread, const Endpoint& listen, std:
     const Tcp::endpoint endpoint(asio::ip::make_address(to_text(listen.address)), listen.port);
     acceptor_.open(endpoint.protocol());
     acceptor_.set_option(Tcp::acceptor::reuse_address(true));
+    if (endpoint.address().is_v6()) acceptor_.set_option(asio::ip::v6_only(false));  // whatever bindv6only says
     const int on = 1;  // a management address that comes late must not keep the router from forwarding
     ::setsockopt(acceptor_.native_handle(), IPPROTO_IP, IP_FREEBIND, &on, sizeof on);
     acceptor_.bind(endpoint);

@@ -11,11 +11,18 @@ void require(bool is_done) {
   if (!is_done) throw std::runtime_error("cannot set up TLS 1.3 with an Ed25519 key; check OpenSSL's configuration");
 }
 
+// Java refuses a certificate without an issuer and a subject. Every key has the same, so they tell a stranger nothing.
+bool give_name(X509_NAME* name) {
+  constexpr std::array<unsigned char, 4> kName{"key"};
+  return X509_NAME_add_entry_by_txt(name, "CN", MBSTRING_ASC, kName.data(), -1, -1, 0) == 1;
+}
+
 Owned<X509, X509_free> wrap(EVP_PKEY& key) {
   Owned<X509, X509_free> certificate(X509_new());
   X509* const raw = certificate.get();
   require(raw && ASN1_TIME_set(X509_getm_notBefore(raw), 0) && ASN1_TIME_set(X509_getm_notAfter(raw), 0) &&
-          X509_set_pubkey(raw, &key) && X509_sign(raw, &key, nullptr));
+          give_name(X509_get_subject_name(raw)) && give_name(X509_get_issuer_name(raw)) && X509_set_pubkey(raw, &key) &&
+          X509_sign(raw, &key, nullptr));
   return certificate;
 }
 

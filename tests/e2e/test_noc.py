@@ -199,7 +199,7 @@ def test_an_unknown_client_learns_nothing(noc):
     for key in (None, "stranger"):
         with noc.tls("a", key) as connection:
             shown = subprocess.run(describe, input=connection.getpeercert(True), capture_output=True, check=True)
-            assert shown.stdout.split() == [b"subject=", b"issuer=", b"serial=00"]
+            assert shown.stdout.split() == b"subject=CN = key issuer=CN = key serial=00".split()  # Java refuses no name
             assert answer_to(connection, b'{"command": "status"}\n') == ""
 
 
