@@ -2,14 +2,11 @@
 
 #include <linux/rtnetlink.h>
 #include <net/if.h>
-#include <netinet/in.h>
 
 #include <map>
 
-#include "base/codec.h"
 #include "daemon/netlink.h"
 #include "daemon/rtnetlink.h"
-#include "operator/files.h"
 
 namespace tallymesh {
 namespace {
@@ -66,13 +63,11 @@ std::string master_of(const std::string& device) {
   return device_name(read_devices()[::if_nametoindex(device.c_str())].master);
 }
 
+// Not by a trial bind(), which ip_nonlocal_bind lets pass.
 bool is_foreign_address(const wire::Address& address) {
-  const bool is_ipv4 = wire::is_ipv4(address);
-  const Descriptor trial(::socket(is_ipv4 ? AF_INET : AF_INET6, SOCK_DGRAM | SOCK_CLOEXEC, 0));
-  const sockaddr_in v4{.sin_family = AF_INET, .sin_addr = load<in_addr>(Bytes(address).last(4).data())};
-  const sockaddr_in6 v6{.sin6_family = AF_INET6, .sin6_addr = load<in6_addr>(address.data())};
-  const auto* name = is_ipv4 ? reinterpret_cast<const sockaddr*>(&v4) : reinterpret_cast<const sockaddr*>(&v6);
-  return ::bind(trial.get(), name, is_ipv4 ? sizeof v4 : sizeof v6) < 0 && errno == EADDRNOTAVAIL;
+  const Bytes own_bytes = Bytes(address).last(wire::is_ipv4(address) ? 4 : 16);
+  const bool is_any = std::ranges::all_of(own_bytes, [](uint8_t byte) { return byte == 0; });
+  return !is_any && is_routed_elsewhere(address);
 }
 
 }  // namespace tallymesh

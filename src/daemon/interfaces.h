@@ -31,7 +31,7 @@ std::string main_name_of(const std::string& device);
 // The bridge, bond or VRF that it belongs to, or empty.
 std::string master_of(const std::string& device);
 
-// Whether the kernel says that no socket can have it.
+// Whether the kernel says that this host does not take packets for it. It takes no lock.
 bool is_foreign_address(const wire::Address& address);
 
 }  // namespace tallymesh

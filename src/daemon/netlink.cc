@@ -280,6 +280,14 @@ RouteLookup route_towards(const wire::Address& destination) {
   });
 }
 
+bool is_routed_elsewhere(const wire::Address& destination) {
+  return ask_for_route(destination, {}, 0, [](const nlmsghdr& answer) {
+    const Bytes payload = payload_after(answer, 0);
+    if (answer.nlmsg_type == NLMSG_ERROR) return load<int>(payload.data()) != -EOPNOTSUPP;  // it lacks that family
+    return load<rtmsg>(payload.data()).rtm_type != RTN_LOCAL;
+  });
+}
+
 std::optional<uint32_t> table_towards(const wire::Address& destination, const Origin& origin) {
   return ask_for_route(destination, origin, wire::is_ipv4(destination) ? RTM_F_LOOKUP_TABLE : 0, table_in);
 }

@@ -54,6 +54,8 @@ struct RouteLookup {
 };
 // By which this host would now send there.
 RouteLookup route_towards(const wire::Address& destination);
+// True if the kernel says that packets for it go anywhere but to this host, or nowhere.
+bool is_routed_elsewhere(const wire::Address& destination);
 // What policy rules see of a packet, beside its destination.
 struct Origin {
   wire::Address source{};

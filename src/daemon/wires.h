@@ -18,7 +18,7 @@
 namespace tallymesh {
 
 // The address that a link's datagrams leave from now, or else that of `listen`. An address may come late, or be a
-// translated one that the host never has. With ip_nonlocal_bind only the route tells.
+// translated one that the host never has.
 template <typename Config>
 wire::Address source_of_link(const Config& config, const std::string& neighbor) {
   const auto source = config.sources.find(neighbor);

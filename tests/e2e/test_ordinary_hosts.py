@@ -158,3 +158,43 @@ def test_devices_without_routes_come_and_go_with_no_reading_of_the_whole_table(p
     seals = len(a.events("epoch"))
     eventually(lambda: len(a.events("epoch")) >= seals + 3, "more than the second that lies between two readings")
     assert readings_after_route_to("203.0.113.2") == before
+
+
+@pytest.mark.parametrize("over_ipv6, mistyped", [((), "198.18.1.101"), (("a-b",), "fd00:1::101")])
+def test_a_listen_that_the_host_lacks_is_refused_though_anything_may_be_bound(
+        tmp_path: Path, over_ipv6: tuple[str, ...], mistyped: str) -> None:
+    with Mesh(tmp_path, {"a-b": 1}, over_ipv6=over_ipv6) as mesh:
+        a, b = mesh
+        a.host.run("sysctl -qw net.ipv{4,6}.ip_nonlocal_bind=1")
+        mesh.start()
+        assert "no such address" not in check(a)
+        mesh.entry("a")["listen"] = mistyped
+        del mesh.description["links"][0]["addresses"]
+        mesh.keygen()
+        assert "no such address" in a.ask("reload").get("error", "") and "no such address" in check(a)
+        settle(a, b)
+
+
+def test_listeners_on_every_address_take_ipv4_though_the_host_keeps_the_families_apart(pair: Mesh) -> None:
+    a = pair["a"]
+    a.host.run("sysctl -qw net.ipv6.bindv6only=1")
+    pair.entry("a")["settings"] = {"metrics": "[::]:9475", "noc": "[::]:7477"}
+    pair.start()
+    for port in (9475, 7477):
+        with a.host.socket(socket.AF_INET, socket.SOCK_STREAM) as client:
+            assert client.connect_ex(("127.0.0.1", port)) == 0
+
+
+@pytest.mark.skipif(not shutil.which("qemu-x86_64"), reason="qemu-user is missing")
+def test_a_router_forwards_on_a_processor_whose_avx_is_listed_but_switched_off(tmp_path: Path) -> None:
+    if b"__tsan_init" in (BIN / "tallyd").read_bytes():
+        pytest.skip("the emulator has no room for a sanitizer's memory")
+    with Mesh(tmp_path, {"a-b": 1, "b-c": 1}, dead_time_ms=2000) as mesh:
+        a, b, c = mesh
+        del mesh.entry("b")["prefixes"]  # the emulator has no TUN device
+        mesh.keygen()
+        b.process = b.host.start("qemu-x86_64", "-cpu", "Haswell,-xsave", BIN / "tallyd", "--config", b.config)
+        a.start()
+        c.start()
+        eventually(lambda: b.process.poll() is not None or is_answered(a.host, a.address, c.address, 1), "a ping", 60)
+        assert b.process.poll() is None
