@@ -1,7 +1,6 @@
 # check-passes-a-low-port: the service could not listen on a port that the check had passed
 
-**State:** tried and failed.
-**Known issue:** `tallyd --check` passes a port under 1024, on which the packaged service then cannot listen. Add CAP_NET_BIND_SERVICE to its `AmbientCapabilities` and `CapabilityBoundingSet` with `systemctl edit tallyd`.
+**State:** fixed.
 
 **Found by.** A tester.
 
@@ -11,6 +10,10 @@
 
 **Tried.** The unit was given that capability. A second reader found that systemd then rates its exposure at 2.1, and `test_guide.py` demands 2.0 or less. Neither a stricter `UMask` nor fewer calls on the clock made up for it, so it was undone.
 
-**What is left.** A check that refused low ports would be wrong wherever a drop-in grants the capability. It would have to ask systemd for the unit's.
+**Fix.** If the service's file names a port under `ip_unprivileged_port_start`, the check asks `systemctl show` for the unit's user and capabilities, drop-ins included. It exits with 3 if they will not do.
+Where systemd does not answer there is no service, and the port passes. The library's D-Bus calls were weighed, but a small host may have no bus.
 
-**Test.** `test_a_low_port_that_passes_the_check_can_be_had_with_the_rights_of_the_unit` in `test_service.py` is expected to fail.
+**Test.** `test_a_low_port_passes_the_check_just_if_it_can_be_had_with_the_rights_of_the_unit` in [test_service.py](../../tests/e2e/test_service.py) compares the check with a real start, for four hosts.
+Two fail with the programs of 6ca0de75. A stand-in answers for systemd.
+
+**Cost.** None for other ports.

@@ -9,6 +9,7 @@
 #include "daemon/firewall.h"
 #include "daemon/mark.h"
 #include "daemon/netlink.h"
+#include "daemon/service_user.h"
 #include "daemon/underlay_watch.h"
 #include "wire/signed.h"
 
@@ -106,7 +107,8 @@ std::string check_listen(const DaemonConfig& config) {
 std::string check_loop(const DaemonConfig& config, const std::string& neighbor) {
   const wire::Address& address = config.neighbors.at(neighbor).address;
   const unsigned device = config.tun.empty() ? 0 : device_of_link(config, neighbor);
-  if (device == 0 || device != ::if_nametoindex(config.tun.c_str())) return "";
+  // Not by the name's index: if no device has that name, the kernel would wait for modprobe.
+  if (device == 0 || device_name(device) != config.tun) return "";
   return fmt::format(
       "this host routes the address of {}, {}, into the mesh itself, so that link is down. Mend its wire, or the "
       "route by that wire",
@@ -118,6 +120,19 @@ void require_known_wires(const std::filesystem::path& file, const DaemonConfig& 
   if (config.tun.empty() || is_foreign_address(config.listen.address)) return;
   const Wires::Doubts doubts = Wires().look(FirewallPolicy(config), read_interfaces()).doubts;
   if (!doubts.empty()) throw BadInput(file, doubts.begin()->second);
+}
+
+void require_ports_for_service(const std::filesystem::path& file, const DaemonConfig& config) {
+  const int first_open = read_setting("net.ipv4.ip_unprivileged_port_start");
+  for (const auto& [key, endpoint] :
+       {std::pair{"listen", std::optional(config.listen)}, {"metrics", config.metrics}, {"noc", config.noc}}) {
+    if (!endpoint || endpoint->port == 0 || endpoint->port >= first_open) continue;
+    if (!is_service_config(file) || !service_lacks("cap_net_bind_service")) return;
+    throw std::runtime_error(fmt::format(
+        "'{}' is {}, but the service may have no port under {}. Choose another, or add CAP_NET_BIND_SERVICE to its "
+        "AmbientCapabilities and CapabilityBoundingSet with `systemctl edit tallyd`",
+        key, endpoint->text(), first_open));
+  }
 }
 
 std::vector<std::string> check_host(const DaemonConfig& config) {

@@ -21,6 +21,7 @@ void check(const std::string& file) {
   const DaemonConfig config = read_daemon_config(file);
   require_known_wires(file, config);
   require_startable(config);
+  require_ports_for_service(file, config);
   try_as_service(file, [&] { require_files(read_daemon_config(file)); });
   fmt::print("{} is valid: {} neighbours, packets of up to {} bytes{}\n", file,
              wire::Certificate::read(config.router.certificate).value().links.size(),

@@ -1,12 +1,15 @@
 #include "daemon/service_user.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <absl/strings/match.h>
+#include <absl/strings/str_split.h>
 #include <fmt/core.h>
 #include <grp.h>
 #include <pwd.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <map>
 #include <vector>
 
 #include "operator/bad_input.h"
@@ -14,9 +17,30 @@
 
 namespace tallymesh {
 
-void try_as_service(const std::filesystem::path& config, const std::function<void()>& trial) {
+bool is_service_config(const std::filesystem::path& config) {
   std::error_code absent;
-  if (::geteuid() != 0 || !std::filesystem::equivalent(config, kServiceConfig, absent)) return;
+  return std::filesystem::equivalent(config, kServiceConfig, absent);
+}
+
+// The command, unlike the library, also reaches a systemd that has no D-Bus.
+bool service_lacks(const std::string& capability) {
+  constexpr const char* kAsk =
+      "timeout 10 systemctl show --property=User,AmbientCapabilities,CapabilityBoundingSet tallyd.service 2>/dev/null";
+  const std::unique_ptr<FILE, decltype(&::pclose)> answer(::popen(kAsk, "re"), ::pclose);
+  if (!answer) return false;
+  std::string text(16 << 10, '\0');
+  text.resize(std::fread(text.data(), 1, text.size(), answer.get()));
+  std::map<std::string, std::string> unit;
+  for (const auto line : absl::StrSplit(text, '\n'))
+    unit.insert(std::pair<std::string, std::string>(absl::StrSplit(line, absl::MaxSplits('=', 1))));
+  const auto is_in = [&](const std::string& set) { return absl::StrContains(unit[set], capability); };
+  const bool is_root = unit["User"].empty() || unit["User"] == "root" || unit["User"] == "0";
+  return unit.contains("CapabilityBoundingSet") &&
+         !(is_in("CapabilityBoundingSet") && (is_root || is_in("AmbientCapabilities")));
+}
+
+void try_as_service(const std::filesystem::path& config, const std::function<void()>& trial) {
+  if (::geteuid() != 0 || !is_service_config(config)) return;
   constexpr const char* kName = "tallymesh";
   const passwd* entry = ::getpwnam(kName);
   if (entry == nullptr) return;

@@ -4,10 +4,16 @@
 
 #include <filesystem>
 #include <functional>
+#include <string>
 
 namespace tallymesh {
 
 inline constexpr const char* kServiceConfig = "/etc/tallymesh/tallyd.yaml";
+
+bool is_service_config(const std::filesystem::path& config);
+
+// By systemd's word, which knows the unit's drop-ins. False if that does not run. The name is in lower case.
+bool service_lacks(const std::string& capability);
 
 // Runs `trial` as that user, and adds the remedy to what it throws. Does nothing unless this is root, `config` is the
 // service's file, and root can become that user.

@@ -3,10 +3,22 @@
 #include <fcntl.h>
 #include <systemd/sd-daemon.h>
 
+#include <asio/post.hpp>
+#include <asio/thread_pool.hpp>
+
 namespace tallymesh {
 namespace {
 
-void empty_descriptor_store() { sd_notify(0, "FDSTOREREMOVE=1\nFDNAME=tun"); }
+// A notice waits for as long as the manager's queue is full. So they leave, in order, on a thread that nobody joins.
+void tell_manager(std::function<void()> notice) {
+  if (std::getenv("NOTIFY_SOCKET") == nullptr) return;
+  static auto* const thread = new asio::thread_pool(1);
+  asio::post(*thread, std::move(notice));
+}
+
+void empty_descriptor_store() {
+  tell_manager([] { sd_notify(0, "FDSTOREREMOVE=1\nFDNAME=tun"); });
+}
 
 }  // namespace
 
@@ -18,16 +30,20 @@ std::optional<Descriptor> take_stored_descriptor() {
 
 // A failure costs only the time of the next restart.
 void store_descriptor(const Descriptor& descriptor) {
-  const int number = descriptor.get();
   empty_descriptor_store();
-  sd_pid_notify_with_fds(0, 0, "FDSTORE=1\nFDNAME=tun", &number, 1);
+  tell_manager([copy = std::make_shared<Descriptor>(::fcntl(descriptor.get(), F_DUPFD_CLOEXEC, 0))] {
+    const int number = copy->get();
+    sd_pid_notify_with_fds(0, 0, "FDSTORE=1\nFDNAME=tun", &number, 1);
+  });
 }
 
 void drop_stored_descriptor() {
   if (take_stored_descriptor()) empty_descriptor_store();
 }
 
-void report_ready() { sd_notify(0, "READY=1"); }
+void report_ready() {
+  tell_manager([] { sd_notify(0, "READY=1"); });
+}
 
 Watchdog::Watchdog() {
   uint64_t microseconds = 0;
@@ -35,7 +51,11 @@ Watchdog::Watchdog() {
 }
 
 void Watchdog::on_turn(Instant now) {
-  if (notices_ && notices_->due(now)) sd_notify(0, "WATCHDOG=1");
+  if (!notices_ || !notices_->due(now) || is_waiting_->exchange(true)) return;
+  tell_manager([is_waiting = is_waiting_] {
+    sd_notify(0, "WATCHDOG=1");
+    *is_waiting = false;
+  });
 }
 
 }  // namespace tallymesh

@@ -1,4 +1,4 @@
-// What tallyd tells systemd, and has from it. Without systemd none of this does anything.
+// What tallyd tells systemd, and has from it. Without systemd none of this does anything, and none of it waits.
 //
 // systemd can hold a descriptor for a service from one run to the next: see FileDescriptorStoreMax in
 // systemd.service(5). tallyd has it hold the TUN device, and so a restart keeps every route through that device. A
@@ -7,6 +7,8 @@
 // A persistent device will not do. With no descriptor open it loses its carrier, and the kernel deletes FRR's routes.
 #pragma once
 
+#include <atomic>
+#include <memory>
 #include <optional>
 
 #include "base/pacing.h"
@@ -34,6 +36,7 @@ class Watchdog {
 
  private:
   std::optional<Ticker> notices_;
+  std::shared_ptr<std::atomic<bool>> is_waiting_ = std::make_shared<std::atomic<bool>>();  // the last one, to be sent
 };
 
 }  // namespace tallymesh

@@ -9,9 +9,8 @@ from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
-from known_bug import known_bug
 from namespaces import eventually, needs_root, needs_strace
-from plain_mesh import BIN, ROOT, Mesh, Router
+from plain_mesh import BIN, ROOT, Mesh, Router, Stream
 from test_egress_host import settle
 
 pytestmark = needs_root
@@ -135,19 +134,34 @@ def test_the_check_passes_in_a_container_whose_root_cannot_become_another_user(i
     assert "is valid" in installed.host.run("setpriv --bounding-set -setuid,-setgid /run/tallyd --check")
 
 
-def test_a_low_port_that_passes_the_check_can_be_had_with_the_rights_of_the_unit(installed: Router) -> None:
-    unit = (ROOT / "packaging/tallyd.service").read_text().splitlines()
-    ambient, bound = ("-all" + "".join(",+" + one[4:].lower() for line in unit if line.startswith(key)
-                                       for one in line.partition("=")[2].split())
-                      for key in ("AmbientCapabilities=", "CapabilityBoundingSet="))
-    assert "is valid" in installed.host.run(f"""sed -i '/^tun:/c metrics: 127.0.0.1:443' /etc/tallymesh/tallyd.yaml
-        {OWN_FOLDER} /run/tallymesh /var/lib/tallymesh /var/log/tallymesh; /run/tallyd --check""")
+@pytest.mark.parametrize("drop_in, first_open_port, is_had", [
+    ({}, 1024, False),
+    ({"AmbientCapabilities": "CAP_NET_BIND_SERVICE", "CapabilityBoundingSet": "CAP_NET_BIND_SERVICE"}, 1024, True),
+    ({"CapabilityBoundingSet": "CAP_NET_BIND_SERVICE"}, 1024, False),
+    ({}, 443, True),
+])
+def test_a_low_port_passes_the_check_just_if_it_can_be_had_with_the_rights_of_the_unit(
+        installed: Router, drop_in: dict[str, str], first_open_port: int, is_had: bool) -> None:
+    unit = dict(line.split("=", 1) for line in (ROOT / "packaging/tallyd.service").read_text().splitlines() if "=" in line)
+    sets = {key: f"{unit[key]} {drop_in.get(key, '')}".lower() for key in ("AmbientCapabilities", "CapabilityBoundingSet")}
+    ambient, bound = ("-all" + "".join(",+" + one[4:] for one in names.split()) for names in sets.values())
+    shown = "".join(f"echo {key}={value}; " for key, value in (sets | {"User": unit["User"]}).items())
+    said = installed.host.run(f"""sed -i '/^tun:/c metrics: 127.0.0.1:443' /etc/tallymesh/tallyd.yaml
+        sysctl -qw net.ipv4.ip_unprivileged_port_start={first_open_port}
+        {OWN_FOLDER} /run/tallymesh /var/lib/tallymesh /var/log/tallymesh
+        echo '{shown}' > /run/systemctl; chmod +x /run/systemctl
+        PATH=/run:$PATH /run/tallyd --check || echo status $?""")
     service = installed.host.start("setpriv", "--reuid=tallymesh", "--regid=tallymesh", "--clear-groups",
                                    f"--inh-caps={ambient}", f"--ambient-caps={ambient}",
                                    f"--bounding-set={bound}", "/run/tallyd")
     eventually(lambda: service.poll() is not None or installed.host.run("ss -Hltn sport = 443"), "it to listen or exit")
-    with known_bug("check-passes-a-low-port"):
-        assert service.poll() is None
+    assert (service.poll() is None) == is_had == ("is valid" in said)
+    assert is_had or ("status 3" in said and "'metrics'" in said and "CAP_NET_BIND_SERVICE" in said)
+
+
+def test_a_low_port_passes_the_check_on_a_host_that_runs_no_systemd(installed: Router) -> None:
+    assert "is valid" in installed.host.run(
+        "sed -i '/^tun:/c metrics: 127.0.0.1:443' /etc/tallymesh/tallyd.yaml; /run/tallyd --check")
 
 
 def systemctl_reload(router: Router) -> str:
@@ -180,6 +194,46 @@ def test_systemd_hears_when_the_router_is_ready_and_then_that_it_lives(pair: Mes
             pass
         assert a.status() and "10.0.0.0/8" in a.host.run("ip route show dev tally0")
         assert [systemd.recv(100) for _ in range(3)] == [b"WATCHDOG=1"] * 3
+
+
+@pytest.mark.parametrize("is_full_at_the_start", [False, True])
+def test_a_manager_that_reads_no_notices_holds_up_neither_packets_nor_a_stop(pair: Mesh, is_full_at_the_start: bool) -> None:
+    a, b = pair
+    with a.host.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as systemd, a.host.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as other:
+        def fill_the_queue() -> None:
+            with contextlib.suppress(BlockingIOError):
+                while True:
+                    other.sendto(b"another's", socket.MSG_DONTWAIT, "\0notices")
+
+        systemd.bind("\0notices")
+        systemd.settimeout(30)
+        if is_full_at_the_start:
+            fill_the_queue()
+        environment = os.environ | {"NOTIFY_SOCKET": "@notices", "WATCHDOG_USEC": "1000000"}
+        a.process = a.host.start(BIN / "tallyd", "--config", a.config, env=environment)
+        b.start()
+        pair.converge()
+        settle(a, b)
+        fill_the_queue()
+        with Stream(b, a) as stream:
+            stream.flows(2000)
+        stream.assert_nothing_lost()
+        for notice in (b"READY=1", b"WATCHDOG=1"):
+            while systemd.recv(100) != notice:
+                pass
+        fill_the_queue()
+        with Stream(b, a):
+            pass
+        a.process.terminate()
+        assert a.process.wait(10) == 0
+
+
+def test_a_router_needs_no_names_of_protocols(pair: Mesh) -> None:
+    a, b = pair
+    a.host.run("mount --bind /dev/null /etc/protocols")
+    assert "is valid" in a.host.run(f"{BIN}/tallyd --check --config {a.config}")
+    pair.start()
+    settle(a, b)
 
 
 def test_a_router_forwards_as_root_of_a_user_namespace(pair: Mesh) -> None:
