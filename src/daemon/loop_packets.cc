@@ -34,7 +34,8 @@ Instant Daemon::Loop::turn() {
   report_sealed();
   const Instant wanted = wrapper_.after_poll(daemon_);
   flush();
-  if (underlay_) underlay_->poll(now_, [this] { return router_->status(Router::Detail::kNeighbors); });
+  if (underlay_)
+    underlay_->poll(now_, router_->repaired_bytes(), [this] { return router_->status(Router::Detail::kNeighbors); });
   if (learned_) learned_->poll(now_, config_, *router_);
   save_new_evidence();
   watchdog_.on_turn(now_);

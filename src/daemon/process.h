@@ -8,7 +8,7 @@ namespace tallymesh {
 
 struct UnderlayFault {
   std::string neighbor;
-  std::string kind;  // "mtu", "rate", "loss", "loop" or "unguarded"; or "delay", which is only shown
+  std::string kind;  // "mtu", "rate", "loss", "loop", "offload" or "unguarded"; or "delay", which is only shown
   std::string detail;
 };
 

@@ -48,11 +48,11 @@ bool attach_zero(const Descriptor& socket, int option) {
   return ::setsockopt(socket.get(), SOL_SOCKET, option, &program, sizeof program) == 0;
 }
 
-std::array<uint32_t, SK_MEMINFO_VARS> memory_of(const Descriptor& socket) {
+SocketDrops::Memory memory_of(const Descriptor& socket) {
   std::array<uint32_t, SK_MEMINFO_VARS> memory{};
   socklen_t size = sizeof memory;
   ::getsockopt(socket.get(), SOL_SOCKET, SO_MEMINFO, memory.data(), &size);
-  return memory;
+  return {memory[SK_MEMINFO_RMEM_ALLOC], memory[SK_MEMINFO_RCVBUF], memory[SK_MEMINFO_DROPS]};
 }
 
 // An IPv6 socket may have IPv4 neighbours too.
@@ -108,6 +108,7 @@ UdpSocket::UdpSocket(const Endpoint& listen, size_t datagram_bytes, bool offload
       ipv4_(wire::is_ipv4(listen.address)),
       slot_bytes_(datagram_bytes + 1),
       socket_(open_receiver(listen, /*beside_own=*/false)),
+      drops_({[this] { return memory_of(socket_); }, udp_memory_errors}),
       sends_trains_(offloads && set_option(socket_, SOL_UDP, UDP_SEGMENT, 0)),
       receives_trains_(offloads && set_option(socket_, SOL_UDP, UDP_GRO, 1)),
       received_at_once_(receives_trains_ ? kTrainsAtOnce : std::clamp<size_t>(kReceivedBytes / slot_bytes_, 2, kBatch)),
@@ -209,12 +210,38 @@ void UdpSocket::close_senders() {
   port_senders_.clear();
 }
 
+void UdpSocket::allow_trains(const Endpoint& to, bool are_allowed) {
+  if (are_allowed) return void(without_trains_.erase(to));
+  const auto [entry, is_new] = without_trains_.try_emplace(to);
+  if (!is_new) return;
+  const bool ipv4 = wire::is_ipv4(to.address);
+  socklen_t size = sizeof(int);
+  ::getsockopt(socket_.get(), ipv4 ? IPPROTO_IP : IPPROTO_IPV6, ipv4 ? IP_TTL : IPV6_UNICAST_HOPS,
+               &entry->second.hop_limit, &size);
+}
+
+bool UdpSocket::takes_trains(const Endpoint& to) const {
+  return sends_trains_ && (without_trains_.empty() || !without_trains_.contains(to));
+}
+
+// GRO joins only datagrams whose hop limits are equal.
+void UdpSocket::keep_apart(msghdr& message, const Endpoint& to) {
+  const auto found = without_trains_.find(to);
+  if (found == without_trains_.end()) return;
+  auto& [hop_limit, is_odd] = found->second;
+  is_odd = !is_odd;
+  if (!is_odd || hop_limit < 2) return;
+  wire::is_ipv4(to.address) ? add_control(message, IPPROTO_IP, IP_TTL, hop_limit - 1)
+                            : add_control(message, IPPROTO_IPV6, IPV6_HOPLIMIT, hop_limit - 1);
+}
+
 // What the old socket still holds is left to link repair.
 void UdpSocket::move_to(const Endpoint& listen) {
   Descriptor next = open_receiver(listen, /*beside_own=*/true);
   set_option(next, SOL_UDP, UDP_GRO, receives_trains_);
   close_senders();
-  earlier_overflows_ = receive_overflows();
+  drops_.count();
+  drops_.begin_anew();
   socket_ = std::move(next);
   is_timed_ = false;
   listen_ = listen;
@@ -240,10 +267,12 @@ std::span<const UdpSocket::Datagram> UdpSocket::receive(Arrivals& into) {
   into.messages_ = std::max(0, ::recvmmsg(socket_.get(), in.headers.data(), wanted, 0, nullptr));
   was_emptied_ = into.messages_ < wanted;
   into.datagrams_.clear();
+  size_t bytes = 0;
   for (size_t i = 0; i < into.messages_; ++i) {
     const Endpoint from = endpoint_of(in.addresses[i]);
     const size_t train_step = find_control<int>(in.headers[i].msg_hdr, SOL_UDP, UDP_GRO).value_or(0);
     Bytes rest(in.slot(i), in.headers[i].msg_len);
+    bytes += rest.size();
     usual_bytes_ = (7 * usual_bytes_ + rest.size()) / 8;
     const size_t step = train_step > 0 ? train_step : rest.size();
     do {
@@ -251,6 +280,7 @@ std::span<const UdpSocket::Datagram> UdpSocket::receive(Arrivals& into) {
       rest = rest.subspan(std::min(step, rest.size()));
     } while (!rest.empty());
   }
+  drops_.on_read(into.datagrams_.size(), bytes, was_emptied_);
   return into.datagrams_;
 }
 
@@ -278,14 +308,17 @@ std::span<uint8_t> UdpSocket::room_for_train(size_t size) {
 
 void UdpSocket::send_train(const Destination& to, Bytes train, size_t step) {
   const size_t kept_bytes = queued_bytes_;  // the train may lie there
-  for (const size_t each = sends_trains_ ? train.size() : step; !train.empty();) {
+  const bool is_whole = takes_trains(to);
+  for (const size_t each = is_whole ? train.size() : step; !train.empty();) {
     if (queued_ == kBatch) flush();
     const Bytes message = train.first(std::min(each, train.size()));
     queue(to, message);
     train = train.subspan(message.size());
   }
   queued_bytes_ = kept_bytes;
-  if (sends_trains_) add_control(out_.headers[queued_ - 1].msg_hdr, SOL_UDP, UDP_SEGMENT, static_cast<uint16_t>(step));
+  if (!is_whole) return;
+  sent_trains_.insert(to);
+  add_control(out_.headers[queued_ - 1].msg_hdr, SOL_UDP, UDP_SEGMENT, static_cast<uint16_t>(step));
 }
 
 void UdpSocket::queue(const Destination& to, Bytes message) {
@@ -294,15 +327,17 @@ void UdpSocket::queue(const Destination& to, Bytes message) {
   out_.vectors[queued_] = {const_cast<uint8_t*>(message.data()), message.size()};
   out_.addresses[queued_] = address_of(to, ipv4_);
   out_.headers[queued_++].msg_hdr.msg_controllen = 0;
+  if (!without_trains_.empty()) keep_apart(out_.headers[queued_ - 1].msg_hdr, to);
   train_to_ = to;
   train_step_ = 0;
 }
 
 bool UdpSocket::join_train(const Destination& to, size_t size) {
-  if (!sends_trains_ || queued_ == 0 || to != train_to_ || size == 0 || size > train_step_) return false;
+  if (queued_ == 0 || to != train_to_ || size == 0 || size > train_step_ || !takes_trains(to)) return false;
   size_t& length = out_.vectors[queued_ - 1].iov_len;
   if (length % train_step_ != 0 || length + size > std::min(wire::kTrainBytes, wire::kTrainDatagrams * train_step_))
     return false;
+  if (length == train_step_) sent_trains_.insert(to);
   length += size;
   msghdr& message = out_.headers[queued_ - 1].msg_hdr;
   message.msg_controllen = 0;
@@ -359,18 +394,18 @@ Duration UdpSocket::last_wait(const Arrivals& arrivals) {
   return std::chrono::duration_cast<Duration>(now - came->tv_sec * 1s - came->tv_nsec * 1ns);
 }
 
-uint64_t UdpSocket::receive_overflows() const { return earlier_overflows_ + memory_of(socket_)[SK_MEMINFO_DROPS]; }
-
 // The kernel charges a datagram up to twice its size.
-size_t UdpSocket::waiting_bytes() const { return memory_of(socket_)[SK_MEMINFO_RMEM_ALLOC] / 2; }
+size_t UdpSocket::waiting_bytes() const { return memory_of(socket_).used / 2; }
 
 bool UdpSocket::is_half_full() const {
   const auto memory = memory_of(socket_);
-  return memory[SK_MEMINFO_RMEM_ALLOC] > memory[SK_MEMINFO_RCVBUF] / 2;
+  return memory.used > memory.room / 2;
 }
 
 void UdpSocket::count_drops(KernelDrops& drops) const {
-  drops["udp_receive_overflow"] = receive_overflows();
+  const SocketDrops::Totals received = drops_.count();
+  drops["udp_receive_overflow"] = received.overflows;
+  drops["udp_receive_error"] = received.errors;
   drops["udp_send_overflow"] = send_overflows_;
   drops["udp_send_error"] = send_errors_;
 }

@@ -8,6 +8,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 #include <netinet/in.h>
 #include <sys/socket.h>
 
@@ -15,6 +16,7 @@
 #include <memory>
 
 #include "daemon/departures.h"
+#include "daemon/socket_drops.h"
 #include "operator/files.h"
 
 namespace tallymesh {
@@ -61,6 +63,10 @@ class UdpSocket {
   void set_source(const Endpoint& to, const std::optional<wire::Address>& source);
   // Of neighbours that may have gone. The others' are opened again when needed.
   void close_senders();
+  // Without trains, datagrams for that neighbour leave singly, and so that its host does not join them either.
+  void allow_trains(const Endpoint& to, bool are_allowed);
+  // Since the last such question.
+  bool has_sent_trains(const Endpoint& to) { return sent_trains_.erase(to) > 0; }
 
   // One thread may be in these three while another is in the next four.
   // Never waits. Valid until `into` is used again. An oversize datagram is cut to one byte more than the limit.
@@ -78,7 +84,7 @@ class UdpSocket {
   std::span<uint8_t> room_for_train(size_t size);
   void flush(Departures* departures = nullptr);
 
-  uint64_t receive_overflows() const;
+  uint64_t receive_overflows() const { return drops_.count().overflows; }
   bool is_half_full() const;
   size_t waiting_bytes() const;  // roughly
   void count_drops(KernelDrops& drops) const;
@@ -91,6 +97,7 @@ class UdpSocket {
   };
 
   // Room for the size of a train's datagrams, of which only the last may be shorter, a source and a timestamp.
+  // A datagram that is kept apart has its hop limit in place of the first.
   struct alignas(cmsghdr) Control {
     std::array<uint8_t, CMSG_SPACE(sizeof(int)) + CMSG_SPACE(sizeof(timespec)) + CMSG_SPACE(3 * sizeof(timespec))>
         bytes;
@@ -109,6 +116,11 @@ class UdpSocket {
     std::array<mmsghdr, kBatch> headers{};
   };
 
+  struct Apart {
+    int hop_limit = 0;  // the host's usual one
+    bool is_odd = false;
+  };
+
   Descriptor open(const Endpoint& listen) const;
   Descriptor open_receiver(const Endpoint& listen, bool beside_own) const;
   Destination destination_of(size_t message) const;
@@ -119,6 +131,8 @@ class UdpSocket {
   void open_port(uint8_t source_port);
   void name_source(msghdr& message, const Endpoint& to) const;
   void queue(const Destination& to, Bytes message);
+  bool takes_trains(const Endpoint& to) const;
+  void keep_apart(msghdr& message, const Endpoint& to);
   bool join_train(const Destination& to, size_t size);
   void send_one_by_one(int sender, msghdr train);
   void count_refusal();
@@ -132,6 +146,9 @@ class UdpSocket {
   Descriptor socket_;
   absl::flat_hash_map<Destination, Descriptor> senders_;
   absl::flat_hash_map<Endpoint, wire::Address> sources_;
+  mutable SocketDrops drops_;
+  absl::flat_hash_set<Endpoint> sent_trains_;
+  absl::flat_hash_map<Endpoint, Apart> without_trains_;
   bool sends_trains_;
   bool receives_trains_;
   size_t received_at_once_;
@@ -146,7 +163,6 @@ class UdpSocket {
   Destination train_to_;                                 // these two are of the last message queued
   size_t train_step_ = 0;
   size_t samples_ = 0;
-  uint64_t earlier_overflows_ = 0;  // of receiving, at other addresses
   uint64_t send_overflows_ = 0;
   uint64_t send_errors_ = 0;
 };

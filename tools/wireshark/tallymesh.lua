@@ -541,7 +541,7 @@ end
 
 local function show_datagram(tvb, tree, pinfo)
   if tvb:len() >= 8 and tvb:raw(0, 5) == "\0size" then
-    return (tvb(5, 1):uint() == 0 and "Size probe of " or "Answer to a size probe of ") .. tvb(6, 2):le_uint()
+    return (tvb(5, 1):uint() % 2 == 0 and "Size probe of " or "Answer to a size probe of ") .. tvb(6, 2):le_uint()
   end
   local datagram = Reader.new(tvb, 0, tvb:len())
   local kind = datagram:show(tree, "type", 1)
