@@ -142,8 +142,10 @@ def test_the_check_passes_in_a_container_whose_root_cannot_become_another_user(i
 ])
 def test_a_low_port_passes_the_check_just_if_it_can_be_had_with_the_rights_of_the_unit(
         installed: Router, drop_in: dict[str, str], first_open_port: int, is_had: bool) -> None:
-    unit = dict(line.split("=", 1) for line in (ROOT / "packaging/tallyd.service").read_text().splitlines() if "=" in line)
-    sets = {key: f"{unit[key]} {drop_in.get(key, '')}".lower() for key in ("AmbientCapabilities", "CapabilityBoundingSet")}
+    lines = (ROOT / "packaging/tallyd.service").read_text().splitlines()
+    unit = dict(line.split("=", 1) for line in lines if "=" in line)
+    sets = {key: f"{unit[key]} {drop_in.get(key, '')}".lower()
+            for key in ("AmbientCapabilities", "CapabilityBoundingSet")}
     ambient, bound = ("-all" + "".join(",+" + one[4:] for one in names.split()) for names in sets.values())
     shown = "".join(f"echo {key}={value}; " for key, value in (sets | {"User": unit["User"]}).items())
     said = installed.host.run(f"""sed -i '/^tun:/c metrics: 127.0.0.1:443' /etc/tallymesh/tallyd.yaml
@@ -197,9 +199,11 @@ def test_systemd_hears_when_the_router_is_ready_and_then_that_it_lives(pair: Mes
 
 
 @pytest.mark.parametrize("is_full_at_the_start", [False, True])
-def test_a_manager_that_reads_no_notices_holds_up_neither_packets_nor_a_stop(pair: Mesh, is_full_at_the_start: bool) -> None:
+def test_a_manager_that_reads_no_notices_holds_up_neither_packets_nor_a_stop(
+        pair: Mesh, is_full_at_the_start: bool) -> None:
     a, b = pair
-    with a.host.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as systemd, a.host.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as other:
+    kind = socket.AF_UNIX, socket.SOCK_DGRAM
+    with a.host.socket(*kind) as systemd, a.host.socket(*kind) as other:
         def fill_the_queue() -> None:
             with contextlib.suppress(BlockingIOError):
                 while True:

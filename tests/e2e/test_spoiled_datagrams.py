@@ -28,7 +28,8 @@ def mesh(tmp_path: Path) -> Iterator[Mesh]:
 
 
 def spoil(router: Router, rule: str, hook: str = "prerouting") -> None:
-    router.host.run(f"nft 'table inet f {{ chain c {{ type filter hook {hook} priority 0; udp dport 7475 {rule}; }}; }}'")
+    chain = f"type filter hook {hook} priority 0; udp dport 7475 {rule};"
+    router.host.run(f"nft 'table inet f {{ chain c {{ {chain} }}; }}'")
 
 
 @pytest.mark.parametrize("from_a, from_c", [(CORRUPT, "accept"), ("drop", CORRUPT)], ids=["same_wire", "other_wire"])
@@ -83,7 +84,8 @@ def test_trains_that_begin_to_be_lost_under_load_stop_and_come_back_after_the_re
 
 
 @pytest.mark.parametrize("over_ipv6", [(), ("a-b",)], ids=["ipv4", "ipv6"])
-def test_datagrams_are_kept_apart_for_a_host_that_loses_what_it_joins(tmp_path: Path, over_ipv6: tuple[str, ...]) -> None:
+def test_datagrams_are_kept_apart_for_a_host_that_loses_what_it_joins(
+        tmp_path: Path, over_ipv6: tuple[str, ...]) -> None:
     with triangle(tmp_path, over_ipv6) as mesh:
         a, b, _ = mesh
         a.host.run("ethtool -K to-b tso off tx-udp-segmentation off")
