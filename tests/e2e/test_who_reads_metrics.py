@@ -71,9 +71,9 @@ def test_a_management_address_answers_only_by_its_own_device(network: Network) -
 
 
 def test_so_does_one_of_ipv6(network: Network) -> None:
-    for host, device, address in ((network.a.host, "c172.16.0", "fd16::1"), (network.prometheus, "to-router", "fd16::2"),
-                                  (network.a.host, "c10.1.7", "fd17::1"), (network.near, "to-router", "fd17::2")):
-        host.run(f"ip address add {address}/64 dev {device} nodad")
+    for host, device, subnet in ((network.prometheus, "c172.16.0", "fd16"), (network.near, "c10.1.7", "fd17")):
+        network.a.host.run(f"ip address add {subnet}::1/64 dev {device} nodad")
+        host.run(f"ip address add {subnet}::2/64 dev to-router nodad")
     network.start("[fd16::1]:9475")
     network.near.run("ip route add default via fd17::1; ping -c 1 -i 0.1 -w 30 fd16::1")
     assert reads(network.prometheus, "fd16::1", 30) and not reads(network.near, "fd16::1")

@@ -1,7 +1,5 @@
 #include "forward/prefix_owners.h"
 
-#include <set>
-
 namespace tallymesh::forward {
 namespace {
 
@@ -64,21 +62,26 @@ void PrefixOwners::remove_claims(RouterId router, const pb::Certificate& says) {
   }
 }
 
-// Both sides are the operator's own text, so they can be compared as they are.
 void PrefixOwners::add_claims(RouterId router, const pb::Certificate& says) {
-  std::set<std::string> claims(says.prefixes().begin(), says.prefixes().end());
-  const uint32_t issued = wire::serial_of_terms(says);
-  if (const auto found = withdrawals_.find(router); found != withdrawals_.end()) {
-    for (const auto& [bearer, latest] : found->second) {
-      if (latest <= issued) continue;
-      const pb::Certificate later = entered(bearer);
-      for (const auto& one : later.withdrawals()) {
-        if (one.router() != number(router) || one.serial() <= issued) continue;
-        for (const std::string& prefix : one.prefixes()) claims.erase(prefix);
-      }
+  const auto withdrawn = withdrawn_from(router, wire::serial_of_terms(says));
+  for (const wire::Prefix& prefix : wire::parse_prefixes(says.prefixes())) {
+    if (!withdrawn.contains(prefix)) table_[prefix].push_back(router);
+  }
+}
+
+HashMap<wire::Prefix, bool> PrefixOwners::withdrawn_from(RouterId router, uint32_t serial) const {
+  HashMap<wire::Prefix, bool> withdrawn;
+  const auto found = withdrawals_.find(router);
+  if (found == withdrawals_.end()) return withdrawn;
+  for (const auto& [bearer, latest] : found->second) {
+    if (latest <= serial) continue;
+    const pb::Certificate later = entered(bearer);
+    for (const auto& one : later.withdrawals()) {
+      if (one.router() != number(router) || one.serial() <= serial) continue;
+      for (const wire::Prefix& prefix : wire::parse_prefixes(one.prefixes())) withdrawn[prefix] = true;
     }
   }
-  for (const wire::Prefix& prefix : wire::parse_prefixes(claims)) table_[prefix].push_back(router);
+  return withdrawn;
 }
 
 void PrefixOwners::review_claims(RouterId router, uint32_t withdrawn_at) {

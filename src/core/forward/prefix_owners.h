@@ -29,6 +29,7 @@ class PrefixOwners {
   void remove_claims(RouterId router, const pb::Certificate& says);
   void add_claims(RouterId router, const pb::Certificate& says);
   void review_claims(RouterId router, uint32_t withdrawn_at);
+  HashMap<wire::Prefix, bool> withdrawn_from(RouterId router, uint32_t serial) const;
   pb::Certificate entered(RouterId router) const;
 
   uint64_t certificates_seen_ = 0;
