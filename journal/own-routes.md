@@ -17,6 +17,16 @@ The kernel is asked only for static routes into the device, so it hands over non
 | A rule that sends lookups with no source yet to a table of one route, if the main table's answer is the device (`suppress_ifgroup`) | Not built. It would cover a routing daemon's routes. But it also catches destinations with no route, and rules outlive the device |
 | Source NAT in the firewall | Not built. It turns on connection tracking, and cannot tell an address that a program has chosen |
 
+### IPv4 borrows again
+
+A source on the routes left three holes, since [not everything asks the route](bugs/host-uses-the-placeholder.md). All three ask the device, so in IPv4 it borrows the address again.
+
+| option | outcome |
+|---|---|
+| **The device borrows the host's best IPv4 address, unless FRR would mistake it** | Mends all three, and gives a routing daemon's IPv4 routes their source. [Two stay](bugs/nat-needs-an-address-on-tally0.md) where it may not borrow |
+| It always borrows | With an IPv4 session that carries IPv6, FRR gave a customer on `vlan10` the next hop of `tally0` |
+| A placeholder that is not a loopback address, and a source on every route | Not built. It would mend `redirect` and `route_localnet`, and not `masquerade` |
+
 ## Aggregates
 
 | option | outcome |

@@ -39,7 +39,8 @@ int command_kernel(Buffer& bytes) {
   return answer.empty() ? -1 : visit_messages(answer, [](const nlmsghdr&) {});
 }
 
-int change_address(uint16_t type, uint16_t flags, unsigned device, const wire::Address& address) {
+int change_address(uint16_t type, uint16_t flags, unsigned device, const wire::Address& address,
+                   const wire::Address& far_end) {
   const bool is_ipv4 = wire::is_ipv4(address);
   const Bytes value = Bytes(address).last(is_ipv4 ? 4 : 16);
   Buffer bytes(1024);
@@ -50,6 +51,7 @@ int change_address(uint16_t type, uint16_t flags, unsigned device, const wire::A
   header.ifa_scope = is_loopback(address) ? RT_SCOPE_HOST : RT_SCOPE_UNIVERSE;
   header.ifa_index = device;
   mnl_attr_put(request, IFA_LOCAL, value.size(), value.data());
+  mnl_attr_put(request, IFA_ADDRESS, value.size(), Bytes(far_end).last(value.size()).data());
   mnl_attr_put_u32(request, IFA_FLAGS, IFA_F_NOPREFIXROUTE);
   return command_kernel(bytes);
 }
@@ -218,12 +220,14 @@ void dump_from_kernel(uint16_t type, size_t header_bytes, const VisitMessage& vi
   read_dump(checked(socket.get(), what), Bytes(bytes).first(request->nlmsg_len), visit, what);
 }
 
-void add_address(unsigned device, const wire::Address& address, const std::string& what) {
-  if (change_address(RTM_NEWADDR, NLM_F_CREATE | NLM_F_EXCL, device, address) < 0 && errno != EEXIST) checked(-1, what);
+void add_address(unsigned device, const wire::Address& address, const wire::Address& far_end, const std::string& what) {
+  if (change_address(RTM_NEWADDR, NLM_F_CREATE | NLM_F_EXCL, device, address, far_end) < 0 && errno != EEXIST)
+    checked(-1, what);
 }
 
-void remove_address(unsigned device, const wire::Address& address, const std::string& what) {
-  checked(change_address(RTM_DELADDR, 0, device, address), what);
+void remove_address(unsigned device, const wire::Address& address, const wire::Address& far_end,
+                    const std::string& what) {
+  checked(change_address(RTM_DELADDR, 0, device, address, far_end), what);
 }
 
 // The kernel itself leaves out other devices' routes, and a daemon's, of which there may be a million.

@@ -29,9 +29,11 @@ bool read_dump(int socket, Bytes request, const VisitMessage& visit, const std::
 // Visits all that a request of that type lists, for every family. Throws std::system_error, about `what`.
 void dump_from_kernel(uint16_t type, size_t header_bytes, const VisitMessage& visit, const std::string& what);
 
-// A single address, with no route. One that is there already stays. Both throw std::system_error, about `what`.
-void add_address(unsigned device, const wire::Address& address, const std::string& what);
-void remove_address(unsigned device, const wire::Address& address, const std::string& what);
+// A single address, with no route. `far_end` may be the same. One that is there already stays. Both throw
+// std::system_error, about `what`.
+void add_address(unsigned device, const wire::Address& address, const wire::Address& far_end, const std::string& what);
+void remove_address(unsigned device, const wire::Address& address, const wire::Address& far_end,
+                    const std::string& what);
 
 // These three throw std::system_error. To add what is there, or remove what is not, succeeds. A route with a source
 // replaces one of its prefix and metric.

@@ -7,8 +7,6 @@
 #include "daemon/log.h"
 #include "daemon/netlink.h"
 #include "daemon/process.h"
-#include "daemon/source_addresses.h"
-#include "daemon/tun.h"
 #include "operator/mesh_routes.h"
 
 namespace tallymesh {
@@ -178,8 +176,7 @@ void OwnRoutes::look_and_report() {
 // Returns why, if the kernel refuses a route: that must not keep the others out. The old ones go last, so that no
 // packet finds neither.
 std::string OwnRoutes::look(bool is_trial) {
-  const std::vector<AssignedAddress> addresses = read_addresses();
-  mend_addresses(addresses);
+  const MeshSources sources = mend_addresses();
   absl::flat_hash_map<std::pair<wire::Prefix, uint32_t>, PlainRoute> found;
   const std::vector<PlainRoute> own = read_own_routes();
   for (const PlainRoute& route : own) found[{route.prefix, route.metric}] = route;
@@ -190,7 +187,6 @@ std::string OwnRoutes::look(bool is_trial) {
   const LastResorts shown = last_resorts_ ? LastResorts() : LastResorts::shown_by(own);
   const LastResorts& last_resorts = last_resorts_ ? *last_resorts_ : shown;
   const Prefixes prefixes = wanted_prefixes(last_resorts);
-  const MeshSources sources = sources_into_mesh(addresses, device_, terms_.certified, others_);
   for (const PlainRoute& route : routes_for(prefixes, sources, last_resorts)) {
     const auto there = found.extract({route.prefix, route.metric});
     const bool is_main = route.metric == kMetric;
@@ -224,15 +220,18 @@ std::string OwnRoutes::put_discards_under(const Prefixes& prefixes) {
   return discards_.keep_only(not_within(prefixes, terms_.fallbacks));
 }
 
-void OwnRoutes::mend_addresses(const std::vector<AssignedAddress>& addresses) const {
-  bool has_placeholder = false;
-  for (const AssignedAddress& one : addresses) {
-    if (one.device != device_) continue;
-    has_placeholder |= one.address == Tun::kPlaceholderAddress;
-    if (is_first_look_ && one.metric == kFormerMetric && one.address != Tun::kPlaceholderAddress)
-      remove_address(device_, one.address, "take an address from " + device_name(device_));
-  }
-  if (!has_placeholder) add_address(device_, Tun::kPlaceholderAddress, "give " + device_name(device_) + " an address");
+// The former ones go last, or the device would be left with none.
+MeshSources OwnRoutes::mend_addresses() const {
+  const auto is_current = [&](const AssignedAddress& one) {
+    return !is_first_look_ || one.device != device_ || one.metric != kFormerMetric || is_lent(one.subnet);
+  };
+  std::vector<AssignedAddress> current, former;
+  for (const AssignedAddress& one : read_addresses()) (is_current(one) ? current : former).push_back(one);
+  const MeshSources sources = sources_into_mesh(current, device_, terms_.certified, others_);
+  lend_address(current, device_, sources.borrowed);
+  for (const AssignedAddress& one : former)
+    remove_address(device_, one.address, one.address, "take an address from " + device_name(device_));
+  return sources;
 }
 
 OwnRoutes::Prefixes OwnRoutes::wanted_prefixes(const LastResorts& last_resorts) {

@@ -9,6 +9,7 @@
 
 #include "daemon/discard_routes.h"
 #include "daemon/last_resorts.h"
+#include "daemon/source_addresses.h"
 #include "operator/daemon_config.h"
 
 namespace tallymesh {
@@ -68,7 +69,7 @@ class OwnRoutes {
   Prefixes wanted_prefixes(const LastResorts& last_resorts);
   std::string put_discards_under(const Prefixes& prefixes);
   std::vector<PlainRoute> read_own_routes() const;
-  void mend_addresses(const std::vector<AssignedAddress>& addresses) const;
+  MeshSources mend_addresses() const;
 
   unsigned device_;
   Alarm alarm_;

@@ -11,7 +11,7 @@
 #include "daemon/mark.h"
 #include "daemon/scrape_server.h"
 #include "daemon/service_user.h"
-#include "daemon/tun.h"
+#include "daemon/source_addresses.h"
 #include "daemon/udp_socket.h"
 
 namespace tallymesh {
@@ -62,9 +62,7 @@ void require_ledger(const DaemonConfig& config) {
 // A router that runs holds its device, and systemd holds that of one which has crashed and left its socket.
 bool is_own_device(const DaemonConfig& config) {
   if (ControlServer::is_in_use(config.control_socket)) return true;
-  const auto is_marked = [&](const Interface& one) {
-    return one.device == config.tun && one.address == Tun::kPlaceholderAddress;
-  };
+  const auto is_marked = [&](const Interface& one) { return one.device == config.tun && is_lent(one.subnet); };
   std::error_code error;
   return std::filesystem::is_socket(config.control_socket, error) && std::ranges::any_of(read_interfaces(), is_marked);
 }

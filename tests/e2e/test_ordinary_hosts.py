@@ -139,8 +139,8 @@ def test_the_host_sends_into_the_mesh_from_a_certified_address_while_it_has_one(
     for address in (b.address, b.address6):
         eventually(lambda: " 1 received" in a.host.run(f"ping -c 1 -W 0.5 {address}", check=False), "an answer")
     a.host.run(f"ip address flush {device} scope global")
-    for version in (4, 6):
-        eventually(lambda: "src" not in a.host.run(f"ip -{version} route show dev tally0"), "the sources to go")
+    eventually(lambda: "src" not in a.host.run("ip -6 route show dev tally0"), "the IPv6 source to go")
+    eventually(lambda: "10.1.7.1" not in a.host.run("ip route show dev tally0; ip address"), "the IPv4 source to go")
     assert "10.0.0.0/8" in a.host.run("ip route show dev tally0")
 
 

@@ -66,9 +66,10 @@ def test_frr_announces_its_ipv6_address_as_the_next_hop_after_a_stop_and_a_start
     eventually(lambda: f"via {b.address6} " in way(a, "3fff:1::9"), "the route")
     b.kill()
     b.start()
-    egress.announce("3fff:2::/32")
+    egress.announce("3fff:2::/32", "203.0.113.0/24")
+    eventually(lambda: f"via {b.address} " in way(a, "203.0.113.9"), "an IPv4 route that is announced afterwards")
     eventually(lambda: f"via {b.address6} " in way(a, "3fff:2::9"), "a route that is announced afterwards")
-    assert ingress and b.host.run("ip address show tally0 scope global") == ""
+    assert ingress and b.host.run("ip -6 address show tally0 scope global") == ""
 
 
 def test_frr_gives_a_customer_the_next_hop_of_the_customers_own_device(pair: Mesh, tmp_path: Path) -> None:
@@ -115,7 +116,8 @@ def test_the_host_does_not_send_from_an_address_that_another_router_has_too(pair
     for router in pair:
         router.host.run(f"ip address add {ANYCAST[kind]}")
     pair.start()
-    eventually(lambda: f"src {own} " in way(a, far) and f"src {own} " in own_routes(a), "the source")
+    named, where = (f"src {own} ", "-6 route show dev") if ":" in own else (f"inet {own} ", "address show")
+    eventually(lambda: f"src {own} " in way(a, far) and named in a.host.run(f"ip {where} tally0"), "the source")
     a.host.run(f"ping -c 1 -i 0.1 -w 30 {far}")
 
 

@@ -115,7 +115,7 @@ def test_a_rule_on_ports_for_a_table_that_leads_elsewhere_changes_nothing(sites:
     assert flows_at_red(sites, sites.senders, "red") == {"red": FLOWS, "blue": 0}
 
 
-@pytest.mark.parametrize("selector", ["dport 9000", "sport 1024-65534", "ipproto udp", "tos 0x10"])
+@pytest.mark.parametrize("selector", ["dport 9000", "sport 1024-65534", "ipproto 17", "tos 0x10"])
 def test_they_fail_over_by_a_rule_on_ports_or_tos(sites: Sites, selector: str) -> None:
     sites.nft("filter hook prerouting priority mangle", "iifname from-blue {ip} dscp set 4")
     sites.ip(BOTH, TO_BLUE, f"rule add pref 100 iif from-blue {selector} table 1020")

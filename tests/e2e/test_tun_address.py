@@ -1,0 +1,134 @@
+"""Whatever asks the TUN device for an IPv4 address gets one that is answered:  customer - a - b.
+
+a's first address is its wire's, and its certified one is on the customer's device.
+"""
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+from bgp import Bird, Frr
+from known_bug import known_bug
+from namespaces import eventually, needs_root
+from plain_mesh import Mesh, Router, Stream
+from test_egress_host import settle
+from test_open_edges import answers
+from test_own_routes import way
+
+pytestmark = needs_root
+DEVICES = pytest.mark.parametrize("device", ["lan", "vlan10"])  # by name, before tally0 and after it
+MASQUERADE = "type nat hook postrouting priority srcnat; oifname tally0 masquerade"
+REDIRECT = "type nat hook prerouting priority dstnat; iifname tally0 tcp dport 80 redirect to :8080"
+
+
+@pytest.fixture
+def pair(tmp_path: Path) -> Iterator[Mesh]:
+    """Not yet started."""
+    with Mesh(tmp_path, {"a-b": 1}) as mesh:
+        yield mesh
+
+
+def start_with_customer(pair: Mesh, device: str) -> Router:
+    a, b = pair
+    customer = Router("customer", 9, pair.folder)
+    pair.other_hosts.append(customer.host)
+    customer.address, customer.address6 = "10.1.0.2", "2001:db8:1::2"
+    a.host.run("ip address flush lo scope global; sysctl -qw net.ipv4.ip_forward=1")
+    a.host.cable(device, [f"{a.address}/24", f"{a.address6}/64"], customer.host, "up0",
+                 [f"{customer.address}/24", f"{customer.address6}/64"])
+    customer.host.run(f"ip route add default via {a.address}")
+    pair.start()
+    settle(a, b)
+    return customer
+
+
+def translate(router: Router, rule: str) -> None:
+    router.host.run(f"nft 'table ip host {{ chain c {{ {rule}; }}; }}'")
+
+
+def is_translated(pair: Mesh, customer: Router, rule: str) -> bool:
+    a, b = pair
+    if rule == MASQUERADE:
+        return bool(answers(customer.host, customer.address, b.address))
+    with a.host.socket() as proxy, b.host.socket() as client:
+        proxy.bind(("", 8080))
+        proxy.listen()
+        client.settimeout(3)
+        return bool(client.connect_ex((customer.address, 80)) == 0)
+
+
+@DEVICES
+def test_with_route_localnet_the_hosts_pings_and_errors_arrive(tmp_path: Path, device: str) -> None:
+    with Mesh(tmp_path, {"a-b": 1}, over_ipv6=["a-b"]) as pair:  # so that its first IPv4 address is certified
+        a, b = pair
+        a.host.run("sysctl -qw net.ipv4.conf.all.route_localnet=1")
+        customer = start_with_customer(pair, device)
+        a.host.run(f"ping -c 1 -i 0.1 -w 10 {b.address}; ip link set {device} mtu 1300")
+        said = b.host.run(f"ping -c 1 -w 10 -M do -s 1300 {customer.address}", check=False)
+    assert f"From {a.address} " in said and "mtu = 1300" in said
+
+
+@pytest.mark.parametrize("rule", [MASQUERADE, REDIRECT], ids=["masquerade", "redirect"])
+def test_the_hosts_firewall_translates_to_its_certified_address(pair: Mesh, rule: str) -> None:
+    customer = start_with_customer(pair, "lan")
+    translate(pair["a"], rule)
+    assert is_translated(pair, customer, rule)
+
+
+@pytest.mark.parametrize("rule", [MASQUERADE, REDIRECT], ids=["masquerade", "redirect"])
+def test_so_it_does_if_that_is_on_a_device_with_a_later_name(pair: Mesh, rule: str) -> None:
+    customer = start_with_customer(pair, "vlan10")
+    translate(pair["a"], rule)
+    is_done = is_translated(pair, customer, rule)
+    with known_bug("nat-needs-an-address-on-tally0"):
+        assert is_done
+
+
+@DEVICES
+@pytest.mark.parametrize("rule", [MASQUERADE, REDIRECT], ids=["masquerade", "redirect"])
+def test_so_it_does_to_one_that_the_operator_puts_on_the_device(pair: Mesh, device: str, rule: str) -> None:
+    a, _ = pair
+    customer = start_with_customer(pair, device)
+    translate(a, rule)
+    a.host.run(f"ip address add {a.address}/32 dev tally0")
+    eventually(lambda: "127.0.74.75" not in a.host.run("ip address show tally0"), "the placeholder to go")
+    assert is_translated(pair, customer, rule)
+
+
+def test_the_device_follows_the_hosts_address_and_keeps_every_route(pair: Mesh) -> None:
+    a, b = pair
+    start_with_customer(pair, "lan")
+    a.host.run(f"ip route add 203.0.113.0/24 via {b.address}")
+    with Stream(a, b) as stream:
+        for change, source in (("add 10.1.9.9/32 dev tally0", "10.1.9.9"), ("delete 10.1.9.9/32 dev tally0", a.address),
+                               ("add 10.1.9.8/32 dev lo", "10.1.9.8"), ("delete 10.1.9.8/32 dev lo", a.address)):
+            a.host.run(f"ip address {change}")
+            eventually(lambda: f"via {b.address} dev tally0 src {source} " in way(a, "203.0.113.9"), f"to {change}")
+    stream.assert_nothing_lost()
+    a.host.run("ip -4 address flush lan")
+    eventually(lambda: "10.1." not in a.host.run("ip address"), "the host to be rid of that address")
+
+
+@DEVICES
+def test_frr_gives_a_customer_its_own_devices_next_hop_over_an_ipv4_session(pair: Mesh, device: str) -> None:
+    a, _ = pair
+    customer = start_with_customer(pair, device)
+    speaker, listener = Frr(a, [customer], 100), Frr(customer, [a], 100)
+    for frr, peer in ((speaker, customer), (listener, a)):
+        frr.ask("configure", "router bgp 64500", f"no neighbor {peer.address6}", "address-family ipv6 unicast",
+                f"neighbor {peer.address} activate")
+    speaker.announce("3fff::/32")
+    route = eventually(lambda: customer.host.run("ip -6 route show 3fff::/32"), "the route")
+    assert f"{route.partition(' via ')[2].split()[0]}/64" in a.host.run(f"ip address show {device}")
+
+
+@pytest.mark.parametrize("speaker", [Frr, Bird])
+def test_a_routing_daemons_routes_need_name_no_source(pair: Mesh, speaker: type[Frr | Bird]) -> None:
+    a, b = pair
+    start_with_customer(pair, "lan")
+    ingress, egress = speaker(a, [b], 100), speaker(b, [a], 100)
+    egress.announce("203.0.113.0/24")
+    for _ in range(2):
+        eventually(lambda: f"via {b.address} dev tally0 src {a.address} " in way(a, "203.0.113.9"), "the route")
+        a.kill()
+        a.start()
+    assert ingress
