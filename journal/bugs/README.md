@@ -5,6 +5,7 @@ One page for each bug that was found at `3b1411c` or since: how it showed, its c
 A bug that is only partly fixed is classed by what remains of it.
 
 - **Impossible:** its page argues, for all that remains, that no fix can exist without breaking another promise.
+- **No fault:** what remains breaks no promise and states nothing false, though a test asks for more.
 - **Tried and failed:** its page records a real attempt at what remains.
 - **Not reached:** some of what remains has neither. A fix that was only weighed, or put aside for its cost, counts as not reached.
 
@@ -12,7 +13,9 @@ Each page opens with its `State`. To list the pages of one class:
 
     grep -l 'State:.*not reached' journal/bugs/*.md
 
-[The known issues](../../README.md#known-issues) lists those that are open.
+[The known issues](../../README.md#known-issues) lists those that are open, and each has a `Known issue` line.
+One that is impossible or no fault stays there until a second reader has checked the argument. It then has a `Limit` line, and a row in [the limits](../../docs/limits.md#what-no-fix-can-change).
+Both kinds keep a test that is expected to fail. A page whose remainder is another bug names that one after its `State`, with "What is left is".
 
 ## A second reader
 

@@ -1,7 +1,7 @@
 # raised-f-lifts: raising `f` lifted a conviction that the operator had upheld
 
 **State:** partly fixed; the rest is impossible.
-**Known issue:** Raising `max_compromised` ends a conviction that has too few witnesses for the new figure, unless a pardon upholds it. `tally keygen` asks for the operator's word first, and a conviction that nobody named is `lapsed`: alarmed and avoided, but no longer excluded.
+**Limit:** Raising `max_compromised` ends a conviction that has too few witnesses for the new figure, unless a pardon upholds it. `tally keygen` asks for the operator's word first, and a conviction that nobody named is `lapsed`: alarmed and avoided, but no longer excluded.
 
 **How it showed.** A tester replaced three witnesses' keys, each with `--uphold y`, and then raised `f` from 2 to 3. Every router readmitted y, and no verdict on it was left. With `f` put back, only the last router to restart held the conviction, and every epoch was in dispute.
 
@@ -24,3 +24,7 @@ Another raised `f` on seven processes, now that findings are shelved. A later `-
 
 **No longer silent.** `tally keygen` refuses a higher `f` until the operator upholds or lifts the convictions, or says that there are none. One that falls unnamed is [lapsed](../lapsed.md).
 `AFallenConviction.*` and `test_lapsed.py` test that; the expected failure is unchanged.
+
+**The argument, checked.** It stands. A second reader tried three ways round it. To judge a finding by the `f` of its certificates fails, as liars choose which certificates to show.
+To have the holders vouch for it fails where no more than the new `f` are left, and promise 4 forbids them to keep it alone. And a `keygen` that upheld all that it hears of would only sign the operator's word unasked, for what three liars may have made.
+`test_lapsed.py -k higher_f_needs` asserts the refusal with status 2, that no certificate changes, and the lapse.

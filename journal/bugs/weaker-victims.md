@@ -1,6 +1,6 @@
 # weaker-victims: three rules protect a victim less than they did
 
-**State:** not reached.
+**State:** no fault. What is left is [large-victim-stays](large-victim-stays.md).
 
 **How it showed.** A tester read three changes of the code. None has been shown to break a promise beyond a known issue.
 
@@ -11,3 +11,7 @@
 | From 256 routers on, a swallowed thin route is missed after 6.5 s; it was 3.5 | A tester's 35 runs at 70 and 260 routers all held: bypass within 11 s, and exclusion on the only way within 24 s |
 
 **Test.** None of its own, as nothing failed. `ADropperThatKeepsTheOrderOfAQueue.IsLeftByAVictimThatFitsNoOtherWay` is expected to fail for large-victim-stays.
+
+**A second reader** found this page open, though no test and no known issue named it. It records a suspicion that no run bore out, and the first row's remainder has its own page.
+The other two are rules of the manual, in [policy.md](../../docs/policy.md) and [limits.md](../../docs/limits.md#what-an-attacker-can-get-away-with), and each puts a move off by seconds where the promise allows a minute. That is by reading: nothing more was run.
+`test_known_issues.py` now fails for such a page.

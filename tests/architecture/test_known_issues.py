@@ -1,4 +1,4 @@
-"""The known issues, the journal and the tests that are expected to fail all name the same bugs."""
+"""The known issues and the limits, the journal and the tests that are expected to fail all name the same bugs."""
 import re
 from pathlib import Path
 
@@ -6,6 +6,7 @@ ROOT = Path(__file__).parents[2]
 PAGES = {page.stem: page.read_text() for page in (ROOT / "journal/bugs").glob("*.md") if page.stem != "README"}
 REMAINDERS = {"impossible": "is impossible", "tried and failed": "was tried and failed", "not reached": "was not reached"}
 OPEN_STATES = {*REMAINDERS, *(f"partly fixed; the rest {how}" for how in REMAINDERS.values())}
+LIMIT_STATES = {"impossible", "no fault", "partly fixed; the rest is impossible", "partly fixed; the rest is no fault"}
 TOO_LARGE_FOR_THE_SUITE = {"continent-loses"}  # it takes some 600 cores to show
 
 
@@ -18,21 +19,49 @@ def marked():
     return bugs | {line.split()[1] for line in lines if line and not line.startswith("#")}
 
 
-def test_the_known_issues_are_the_bugs_whose_tests_are_expected_to_fail():
-    text = (ROOT / "README.md").read_text().partition("\n## Known issues\n")[2]
-    listed = re.findall(r"^- \[([\w-]+)\]\(journal/bugs/\1\.md\)", text, re.M)
-    assert sorted(listed) == sorted(marked())
-    assert set(re.findall(r"journal/bugs/([\w-]+)\.md", text)) - {"README"} == marked()
+def pages_with(label):
+    return {bug for bug, text in PAGES.items() if f"**{label}**" in text}
 
 
-def test_each_of_them_has_a_page_that_says_what_is_left():
-    assert {bug for bug, text in PAGES.items() if "**Known issue:**" in text} == marked()
+def section(path, heading):
+    return (ROOT / path).read_text().partition(f"\n## {heading}\n")[2].partition("\n## ")[0]
+
+
+STATES = {bug: re.search(r"\*\*State:\*\* ([^.\n]*)", text)[1] for bug, text in PAGES.items()}
+ISSUES, LIMITS = pages_with("Known issue:"), pages_with("Limit:")
+
+
+def test_each_bug_whose_test_is_expected_to_fail_has_a_page_that_calls_it_a_known_issue_or_else_a_limit():
+    assert sorted([*ISSUES, *LIMITS]) == sorted(marked())
+
+
+def test_the_readme_lists_each_known_issue_once_and_nothing_else():
+    text = section("README.md", "Known issues")
+    assert sorted(re.findall(r"^- \[([\w-]+)\]\(journal/bugs/\1\.md\)", text, re.M)) == sorted(ISSUES)
+    assert set(re.findall(r"journal/bugs/([\w-]+)\.md", text)) - {"README"} == ISSUES
+
+
+def test_the_manual_has_one_whole_row_for_each_limit_and_no_other():
+    text = section("docs/limits.md", "What no fix can change")
+    rows = re.findall(r"^\| \[[^|]+\]\(\.\./journal/bugs/([\w-]+)\.md\)[^|]*\| [^|]+ \| [^|]+ \|$", text, re.M)
+    assert sorted(rows) == sorted(LIMITS)
+    assert set(re.findall(r"journal/bugs/([\w-]+)\.md", text)) == LIMITS
+
+
+def test_a_limit_is_impossible_or_no_fault_and_a_second_reader_has_checked_that():
+    assert {bug: STATES[bug] for bug in LIMITS if STATES[bug] not in LIMIT_STATES} == {}
+    assert LIMITS - pages_with("The argument, checked.") == set()
 
 
 def test_each_page_gives_its_class_and_no_open_bug_is_called_fixed():
-    states = {bug: re.search(r"\*\*State:\*\* ([^.\n]*)", text)[1] for bug, text in PAGES.items()}
-    assert {bug: state for bug, state in states.items() if state not in OPEN_STATES | {"fixed"}} == {}
-    assert {bug for bug in marked() if states[bug] == "fixed"} == set()
+    assert {bug: state for bug, state in STATES.items() if state not in OPEN_STATES | LIMIT_STATES | {"fixed"}} == {}
+    assert {bug: STATES[bug] for bug in ISSUES if STATES[bug] not in OPEN_STATES} == {}
+
+
+def test_a_bug_that_is_not_fixed_has_a_test_or_names_the_bug_that_has():
+    for bug in {bug for bug, state in STATES.items() if state != "fixed"} - marked():
+        heir = re.search(r"\*\*State:\*\*.* What is left is \[([\w-]+)\]\(\1\.md\)", PAGES[bug])
+        assert heir and heir[1] in marked(), bug
 
 
 def test_every_count_that_tolerates_failures_names_a_known_issue() -> None:
@@ -40,7 +69,7 @@ def test_every_count_that_tolerates_failures_names_a_known_issue() -> None:
     for path in (ROOT / "tests").glob("*/**/*.cc"):
         for bug in re.findall(r'fails_no_more_often_than\(\s*"?([\w-]*)', path.read_text()):
             counts += 1
-            assert "**Known issue:**" in PAGES.get(bug, ""), path
+            assert bug in ISSUES, path
     for path in (ROOT / "tests").glob("*/**/*.py"):
         for function in path.read_text().split("\ndef "):
             if re.search(r"\ballowance\(", function):
