@@ -14,6 +14,8 @@ using DamageKind = tally::Damage::Kind;
 
 // Harm after so long a rest is another incident. A verdict on a link that keeps failing comes sooner.
 constexpr Duration kIncidentGap = 3min;
+// Loss that goes on after so long may have another cause. Reports on one loss come closer together.
+constexpr Duration kPauseInLoss = 5s;
 // Counts of packets that may have arrived get only half of the room, so that they crowd out no known loss.
 constexpr size_t kMostOpenCounts = 8192;
 
@@ -65,10 +67,12 @@ Harm* HarmCounts::count_on(const Route& route, Key key, tally::BucketId bucket, 
   Harm& harm = entry->second;
   if (!std::ranges::equal(route, harm.generations, {}, [&](RouterId router) { return generation_of(router); })) {
     if (!is_first && counts.is_of_interest) ended_.emplace_back(route, key.customer, harm);
-    harm = {.cause = key.cause, .first = now, .generations = generations_on(route)};
+    harm = {.cause = key.cause, .first = now, .last = now, .generations = generations_on(route)};
     if (key.cause == Cause::kForgery || context_.ledger.excluded().worst_in(route)) counts.is_of_interest = true;
   }
   revision_ += counts.is_of_interest;
+  if (now - harm.last > kPauseInLoss)
+    harm.pause = {harm.last, now, packets_of(harm, DamageKind::kDropped), harm.unreported};
   harm.last = now;
   harm.bucket = bucket;
   return &harm;
@@ -113,11 +117,29 @@ void HarmCounts::on_loss_found(const pb::Statement& statement, size_t hop, bool 
   Harm& harm = entry->second;
   uint64_t& dropped = packets_of(harm, DamageKind::kDropped);
   if (question.is_copy && dropped == 0) return;
+  const Places place = places_between(hop, hop + 1);
+  if (harm.pause && question.asked >= harm.pause->until) {
+    const bool is_news = (place & ~harm.found_at).any() || (is_contradiction && harm.proven_at.none());
+    const bool has_lost_since = !question.is_copy || dropped > harm.pause->dropped;
+    if (is_news && has_lost_since) end_at_pause(question.route, question.customer, harm);
+    harm.pause.reset();
+  }
   dropped = std::max<uint64_t>(dropped, 1);  // it may have been only overdue when the trace began
-  harm.found_at |= places_between(hop, hop + 1);
+  harm.found_at |= place;
   if (is_contradiction) harm.proven_at |= accomplices(question.route, hop, hop + 1);
   counts->second.is_of_interest = true;
   ++revision_;
+}
+
+// What came before the pause becomes a count of its own, with the places that were known.
+void HarmCounts::end_at_pause(const Route& route, CustomerId customer, Harm& harm) {
+  const Harm::Pause pause = harm.pause.value();
+  Harm& before = std::get<Harm>(ended_.emplace_back(route, customer, harm));
+  before.last = pause.from;
+  packets_of(harm, DamageKind::kDropped) -= packets_of(before, DamageKind::kDropped) = pause.dropped;
+  harm.unreported -= before.unreported = pause.unreported;
+  harm.first = pause.until;
+  harm.found_at = harm.proven_at = {};
 }
 
 // Up to k routers in a row can agree on where the contradiction shall lie.

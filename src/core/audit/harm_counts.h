@@ -3,7 +3,8 @@
 //
 // An ingress counts for whole routes, and a crowded mesh loses packets on many that merely pass a liar. So a count has
 // a place only if something shows that place for that very customer. And a packet on which no report came is kept
-// apart, since it may well have arrived.
+// apart, since it may well have arrived. Nor does a trace speak for the losses before a pause, such as an earlier
+// cut's.
 #pragma once
 
 #include <bitset>
@@ -16,6 +17,14 @@ namespace tallymesh::audit {
 using Places = std::bitset<wire::kMaxRoute>;  // routers, by their positions on a route
 
 struct Harm {
+  // The last pause in the loss, and the counts before it, until a trace has placed what came after it.
+  struct Pause {
+    Instant from{};
+    Instant until{};
+    uint64_t dropped = 0;
+    uint64_t unreported = 0;
+  };
+
   std::array<uint64_t, 4> packets{};  // by tally::Damage::Kind
   uint64_t unreported = 0;
   tally::Cause cause{};
@@ -25,6 +34,7 @@ struct Harm {
   Instant last{};
   tally::BucketId bucket = 0;
   std::vector<uint32_t> generations;  // of the keys of the route's routers. With another key, another incident begins
+  std::optional<Pause> pause;
 };
 
 // What is kept when there is no room for all: the best founded, and then the largest.
@@ -78,6 +88,7 @@ class HarmCounts {
   std::vector<uint32_t> generations_on(const Route& route) const;
   uint32_t generation_of(RouterId router) const;
   Harm* count_on(const Route& route, Key key, tally::BucketId bucket, bool is_reported);
+  void end_at_pause(const Route& route, CustomerId customer, Harm& harm);
   Places accomplices(const Route& route, size_t first, size_t last) const;
   void place_forgery(const Route& route, Harm& harm);
   std::optional<pb::Statement> answer_in(const verdict::Exclusion& exclusion) const;
