@@ -8,6 +8,6 @@
 
 **Fix.** They have a thread of their own, which writes all that waits at once. After a failure it writes the file anew from memory, with the next verdict's event.
 
-**Test.** The first two in `tests/e2e/test_verdict_dates.py`.
+**Test.** None is left: the file and its thread went when [the ledger took over the dates](../one-date.md).
 
 **Cost.** One more thread, which sleeps between verdicts, and a second copy of up to 1,024 events.

@@ -10,4 +10,5 @@
 **Tried.** [A patch](events-lost-in-a-crash.patch) hands them over before anything is relayed. On a loaded machine the tester's case still showed, as nothing waits for the writer. A wait would put the events file's disk into the path of blame at every hop.
 
 **Test.** `test_a_verdict_that_was_passed_on_is_in_the_events_when_its_router_crashes` in `test_event_log_open_bugs.py` is expected to fail. It delays the file's writes, so it needs no race, as the tester's script did.
-The next start tells of the verdict, under its own date.
+The same test shows that the next start logs the verdict, at the time of that start, and that answers give it the date from before the crash.
+A start logs only what is in force. So an accusation that a conviction replaced in the same moment stays out of the file, though `explain` tells of it.

@@ -1,20 +1,15 @@
 # restart-redates-verdicts: a restart moves the dates of verdicts
 
-**State:** partly fixed; the rest was tried and failed.
-**Known issue:** A verdict's date moves by the time that the disk took to store it, if the routers asked lose power just after it, restart after a full disk refused its event, or have more than 1,024 such events to keep. The upgrade from 0.2.0 moves a standing verdict's date 3 to 4 s later.
+**State:** fixed.
 
-**How it showed.** A tester restarted a lab's routers, and compared the page before and after.
+**How it showed.** A tester restarted a lab's routers, and compared the page before and after. The upgrade from 0.2.0 moved a standing verdict's date 3 to 4 s later.
 
-**Cause.** A restarted router no longer reports the event in which it took the verdict. `story_of`, in `src/cli/incident/story.cc`, then gives the verdict's epoch as its date, and that lies some seconds ahead.
+**Cause.** A verdict had three dates: its event's, its record's and its epoch. An answer took the first that the router still had.
 
-**Fix.** `daemon/verdict_events` keeps the events that date verdicts, in the state folder, and gives them with the first answer to `events`. They also outlast the 2,048 events in memory and the 4,000 that an open page keeps, each of which moved the date in the same way.
+**Earlier fixes.** Release 0.3.0 kept the events in a file of their own, without a sync, and stored a second date with each record for when that file failed. The date then moved by one disk write. For a verdict without blame a plain restart was enough, as the start's event took the first one's place in the file.
 
-**Test.** `TestAMeshThatIsRestarted::test_keeps_the_dates_of_its_verdicts`, in `tests/e2e/test_page_incidents.py`; and `TheEventsOfVerdicts`.
+**Fix.** [The record's date is the only one](../one-date.md). A record of 0.2.0 has none, and is dated by the second in which it was made, which its epoch tells: up to a second early, and then for good.
 
-**Cost.** One append for each such event, without a sync.
+**Test.** `tests/e2e/test_verdict_dates.py`, `AVerdictsDate.*`, `ARecordsDate.*`, and `TestTheLatestRelease` in `test_upgrades.py`.
 
-**A second fix.** A date that was not in that file still fell back to the epoch. Now the ledger stores with each record, in the same write, the time at which it took it. A router's status gives that as `taken_at` for a verdict whose event it lacks, and `story_of` prefers it to the epoch. It costs 10 bytes for each record. Given for every verdict, it would make each router's list differ from all others', and a NOC fetches only lists that it has not seen.
-
-**What is left.** The stored time is from before the write, and the event from after it, as nothing is excluded before it is durable. So no write can hold the event's own time. Dating every verdict by the stored time would hide a slow disk from `spread`, and has the cost for the NOC. A record of an earlier release, and one that came as the router caught up, still has only its epoch. The last test in `tests/e2e/test_verdict_dates.py` empties the file, as a loss of power may. It requires a date between the accusation and the event, and is expected to fail on the very same date.
-
-A second reader checked the changed test, which only gained an assertion.
+**Cost.** `spread` leaves out the last router's disk write.

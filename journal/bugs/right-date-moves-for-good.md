@@ -13,4 +13,6 @@
 **Cost.** While the mesh keeps a wrong time, dates are still shown by that time, as harm is. A date that a wrong time server gave comes back after a restart, as a router cannot tell which of two servers was right.
 If a verdict ends during a wrong time that is behind, and the router restarts before that is put right, both ends keep the wrong time, so that they stay in order.
 
-**Test.** `test_a_conviction_has_its_date_back_after_a_wrong_time_and_a_reboot` in `test_host_clocks.py` failed before. `TheEventsOfVerdicts.HaveTheirDatesBack…`, `HaveThemBack…`, `StayInOrderAtLaterStarts…` and `DoNotGoBackToADateThatWasAGuess` have the rule.
+**Since then** [no date moves at all](../one-date.md), and that file is gone.
+
+**Test.** `test_a_conviction_keeps_its_date_through_a_wrong_time_and_a_reboot` in `test_host_clocks.py`.

@@ -20,6 +20,7 @@ using incident::Standing;
 using incident::Story;
 
 constexpr std::chrono::milliseconds kWatchPeriod{250};
+constexpr double kWriteS = 1;          // a verdict's dates are from before its writes, and its events from after them
 constexpr size_t kMostWaiting = 2048;  // events of one router
 
 std::string event_text(const Json& event) {
@@ -53,7 +54,8 @@ bool is_borne_out(const Json& event, const Story* story, const Accounts& account
   if (event.at("event") == "readmitted")
     return is_believed ? story->until.has_value() : standing >= Standing::kPardoned;
   if (is_believed && story->awaits_pardon) return true;
-  return standing == Standing::kProven || (is_believed && story->until && event.at("t").get<double>() <= *story->until);
+  if (standing == Standing::kProven) return true;
+  return is_believed && story->until && event.at("t").get<double>() <= std::max(*story->until, story->spread) + kWriteS;
 }
 
 // What a router has found on its disk, or has been told as it caught up.

@@ -50,7 +50,6 @@ std::function<Json()> gather_status(const CommandTarget& target, const Json& req
   std::optional<std::set<std::string>> known;
   if (request.contains("known")) request.at("known").get_to(known.emplace());
   pb::Status status = target.router.status(detail);
-  target.events.clear_known_dates(status);
   const bool has_map = request.value("map", true);
   return [status = std::move(status), has_map, process = target.process(), known = std::move(known)]() mutable {
     if (!has_map) status.clear_routers();
@@ -64,7 +63,11 @@ std::function<Json()> gather_status(const CommandTarget& target, const Json& req
 Json status(const CommandTarget& target, const Json& request) { return gather_status(target, request)(); }
 
 Json events(const CommandTarget& target, const Json& request) {
-  return target.events.since(request.value("since", uint64_t{0}));
+  Json reply = target.events.since(request.value("since", uint64_t{0}));
+  if (!request.value("dates", false)) return reply;
+  Json& dates = reply["dates"] = Json::array();
+  for (const pb::Spell& spell : target.router.verdict_dates()) dates.push_back(to_json(spell));
+  return reply;
 }
 
 Json route_of(const CommandTarget& target, const Json& request) {

@@ -77,6 +77,7 @@ class Daemon::Loop final : private Host {
   void report_sealed();
   void flush();
   void date_events();
+  void adopt_old_dates();
   void save_new_evidence();
   void save_pardons();
   std::optional<Destination> destination_of(RouterId neighbor, wire::Lane lane) const;

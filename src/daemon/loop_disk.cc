@@ -1,4 +1,5 @@
 #include "daemon/loop.h"
+#include "daemon/old_dates.h"
 
 namespace tallymesh {
 
@@ -30,8 +31,19 @@ void Daemon::Loop::reply_when_stored(const ControlServer::Reply& reply) {
 }
 
 void Daemon::Loop::date_events() {
-  const Instant now = read_clock();
-  if (router_) events_->follow(router_->mesh_time(now), now, router_->knows_the_time());
+  if (router_) events_->follow(router_->mesh_time(read_clock()));
+}
+
+void Daemon::Loop::adopt_old_dates() {
+  const std::filesystem::path file = mesh_folder(config_) / kOldDatesFile;
+  std::vector<pb::Spell> spells = read_old_dates(file);
+  // With another mesh's files no record counts, and these dates are not that mesh's.
+  if (spells.empty() || router_->verdict_dates().empty()) return;
+  router_->adopt_dates(std::move(spells));
+  reply_when_stored([file](const Json& outcome) {
+    std::error_code error;  // then the next start reads it again
+    if (!outcome.contains("error")) std::filesystem::remove(file, error);
+  });
 }
 
 void Daemon::Loop::log(const pb::Event& event) {

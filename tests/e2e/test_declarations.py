@@ -72,9 +72,11 @@ def test_a_date_is_called_disputed_if_the_liars_may_be_most(mesh):
     def backdate(_, reply):
         for one in reply.get("events", []) + reply.get("exclusions", []):
             one.update(t=1000, epoch=1000)
+        for one in reply.get("dates", []):
+            one["from"]["at"] = 1000
 
     liars = [mesh.liar(name, backdate) for name in "ab"]
-    [logged] = [one["t"] for one in ask(mesh.socket("c"), "events")["events"] if one["event"] == "excluded"]
+    [logged] = [one["from"]["at"] for one in ask(mesh.socket("c"), "events", dates=True)["dates"]]
     [story] = answer("explain", *mesh.sockets(*liars, "c"))["verdicts"]
     assert story["disputed_dates"] == [1000, logged]
     assert "Since Disputed" in told("explain", *mesh.sockets(*liars, "c"))

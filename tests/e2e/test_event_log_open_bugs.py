@@ -26,11 +26,16 @@ def test_a_verdict_that_was_passed_on_is_in_the_events_when_its_router_crashes(m
     tracer.kill()
     c.process.wait()
     eventually(lambda: mesh["d"].events("stored") and mesh["d"].events("excluded"), "d to tell of it")
+    logged = [event["id"] for event in c.events("stored")]
+    c.start()
+    eventually(lambda: VERDICT[0] in [event["id"] for event in c.events("excluded")], "the next start to log it")
+    [spell] = c.ask("events", dates=True)["dates"]
+    assert spell["from"]["at"] < mesh["d"].events("excluded")[0]["t"]
     with known_bug("events-lost-in-a-crash"):
-        assert [event["id"] for event in c.events("stored")] == VERDICT
+        assert logged == VERDICT
 
 
-def test_a_verdict_ends_after_it_began_though_the_clocks_have_gone_back(tmp_path: Path) -> None:
+def test_a_verdict_ends_after_it_began_or_the_clocks_are_said_to_have_gone_back(tmp_path: Path) -> None:
     with Mesh(tmp_path, {"a-b": 1, "b-c": 1, "a-c": 1}) as ring:
         a, b, c = ring
         ring.start()
@@ -49,5 +54,5 @@ def test_a_verdict_ends_after_it_began_though_the_clocks_have_gone_back(tmp_path
         tally("clear", "b", "c", "--keys", tmp_path, sockets[0])
         eventually(lambda: all(router.events("readmitted") for router in ring), "the verdict to end", 60)
         told = tally("explain", *sockets, check=False).stdout
-        began, ended = re.findall(r"unstable from (.{19})\S* until (.{19})", told)[-1]
-        assert began <= ended
+        began, ended, rest = re.findall(r"unstable from (.{19})\S* until (.{19})(.*)", told)[-1]
+        assert (began > ended) == ("The clock was set back" in rest)

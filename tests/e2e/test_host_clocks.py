@@ -62,7 +62,7 @@ def test_a_mesh_that_is_told_to_do_without_ntp_seals_after_a_reboot(line: Line) 
         line.await_seals("abc")
 
 
-def test_a_verdicts_dates_move_with_the_mesh_also_under_an_open_page(
+def test_a_verdicts_dates_stay_when_the_mesh_steps_also_under_an_open_page(
         mesh: SmallMesh, monkeypatch: pytest.MonkeyPatch) -> None:  # noqa: F811
     monkeypatch.setenv("TALLY_KEYS", str(mesh.keys))
     mesh.plant("x")
@@ -80,30 +80,30 @@ def test_a_verdicts_dates_move_with_the_mesh_also_under_an_open_page(
         wait_until(lambda: dates_on_the_page() == [pytest.approx(began, abs=HOUR / 2)])
         for name in NAMES:
             mesh.machine(name).set_clock(-HOUR, synchronised=True)
-        wait_until(lambda: dates_on_the_page() == [pytest.approx(began - HOUR, abs=HOUR / 2)])
+        dates = dates_on_the_page()
+        wait_until(lambda: all(mesh.status(name)["mesh_time"] < began - HOUR / 2 for name in NAMES))
+        stepped = time.time()
+        wait_until(lambda: json.loads(fetch(address, "/view.json", 120))["end"] > stepped)
+        wait_until(lambda: dates_on_the_page() == dates)
 
 
-def test_a_conviction_has_its_date_back_after_a_wrong_time_and_a_reboot(mesh: SmallMesh) -> None:  # noqa: F811
+def test_a_conviction_keeps_its_date_through_a_wrong_time_and_a_reboot(mesh: SmallMesh) -> None:  # noqa: F811
     def date() -> float:
-        reply = ask(mesh.socket("a"), "events")
-        return next(float(one["t"]) for one in reply["earlier"] + reply["events"] if one.get("id") == "convicted:x")
-
-    def stored_date() -> float:
-        lines = (mesh.folder / "a/state/verdict_events").read_text().splitlines()
-        return next(one["t"] for one in map(json.loads, lines) if one["id"] == "convicted:x")
+        [spell] = ask(mesh.socket("a"), "events", dates=True)["dates"]
+        return float(spell["from"]["at"])
 
     mesh.plant("x")
     mesh.await_blame("convicted:x", at=NAMES)
-    wait_until(lambda: "convicted:x" in (mesh.folder / "a/state/verdict_events").read_text())
     given = date()
     for name in NAMES:
         mesh.machine(name).set_clock(-HOUR, synchronised=True)
-    wait_until(lambda: date() < given - HOUR / 2 and stored_date() < given - HOUR / 2)
+    wait_until(lambda: mesh.status("a")["mesh_time"] < given - HOUR / 2)
+    assert date() == given
     for name in NAMES:
         mesh.switch_off(name)
     mesh.machine("a").set_clock(0, synchronised=True)
     mesh.start("a")
-    assert date() == pytest.approx(given, abs=HOUR / 2)
+    assert date() == given
 
 
 def test_a_host_that_reboots_an_hour_behind_takes_the_time_of_the_mesh(line: Line) -> None:  # noqa: F811

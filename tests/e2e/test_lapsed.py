@@ -79,7 +79,6 @@ def test_a_higher_f_needs_the_operators_word_and_what_it_lifts_is_lapsed_until_t
 
 def test_a_conviction_that_falls_as_its_router_starts_lasted_until_then(mesh: SmallMesh) -> None:
     convict_y(mesh)
-    wait_until(lambda: "convicted:y" in (mesh.folder / "a/state/verdict_events").read_text())
     assert raise_f(mesh, "--no-convictions").returncode == 0
     stopped = mesh.status("a")["mesh_time"]
     mesh.install("a")

@@ -12,6 +12,8 @@ from small_mesh import NAMES, SmallMesh, mesh  # noqa: F401 (a fixture)
 from test_open_edges import answers
 from test_rotation import avoided
 
+OLD_DATE = 1_700_000_000
+
 
 def drains_at(mesh: SmallMesh, name: str) -> list[str]:  # noqa: F811
     status = mesh.status(name)
@@ -81,20 +83,26 @@ def test_an_order_of_the_old_mesh_is_not_missed_in_the_new_one(mesh: SmallMesh) 
 
 
 def dated(mesh: SmallMesh) -> set[str]:  # noqa: F811
-    return {one["id"] for one in ask(mesh.socket("b"), "events")["earlier"]}
+    """By the file of release 0.3.0."""
+    spells = ask(mesh.socket("b"), "events", dates=True)["dates"]
+    return {one["says"]["id"] for one in spells if one["from"]["at"] == OLD_DATE}
 
 
-def date_a_verdict(mesh: SmallMesh, folder: str = ".") -> None:  # noqa: F811
+def date_a_verdict(mesh: SmallMesh, folder: str = "state") -> None:  # noqa: F811
     mesh.plant("x")
     mesh.await_blame("convicted:x")
-    files = mesh.folder / "b/state"
-    wait_until(lambda: any("convicted:x" in one.read_text() for one in files.glob(f"{folder}/verdict_events")))
+    [spell] = ask(mesh.socket("b"), "events", dates=True)["dates"]
+    [files] = (mesh.folder / "b").glob(folder)
+    (files / "verdict_events").write_text(json.dumps(spell["says"] | {"event": "excluded", "t": OLD_DATE}) + "\n")
 
 
 def test_the_dates_of_verdicts_are_told_only_in_their_own_mesh(mesh: SmallMesh) -> None:  # noqa: F811
     date_a_verdict(mesh)
     move_b_to_another_mesh(mesh)
     assert dated(mesh) == set()
+    mesh.install("b")
+    assert dated(mesh) == {"convicted:x"}
+    wait_until(lambda: not (mesh.folder / "b/state/verdict_events").exists())
     mesh.install("b")
     assert dated(mesh) == {"convicted:x"}
 
@@ -116,7 +124,7 @@ def test_a_lost_name_hides_nothing_of_the_second_mesh(mesh: SmallMesh) -> None: 
     move_b_to_another_mesh(mesh)
     for name in NAMES:
         mesh.install(name)
-    date_a_verdict(mesh, "mesh-*")
+    date_a_verdict(mesh, "state/mesh-*")
     stop_all(mesh)
     (state / "mesh").unlink()
     mesh.start("b")

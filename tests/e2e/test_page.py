@@ -66,6 +66,8 @@ def test_a_move_from_before_any_damage_is_not_put_down_to_the_verdict(page, tmp_
     moves = [{"from": t, "routers": ["a", "hub", "b"], "new_route": ["a", "b"]} for t in (90, 100)]
     verdict = {"routers": ["hub"], "noticed": 100, "from": 102}
     assert page.driver.execute_script("return movesFor(...arguments)", {"moves": moves}, verdict) == moves[1:]
+    unnoticed = {"routers": ["hub"], "claim": "convicted", "noticed": None, "from": 100}
+    assert page.driver.execute_script("return movesFor(...arguments)", {"moves": moves}, unnoticed) == moves[1:]
 
 
 def test_640_routers_collapse_into_sites_and_the_culprit_stands_out(page, tmp_path):

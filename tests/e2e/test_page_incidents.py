@@ -105,6 +105,11 @@ class TestAPardonedVerdict:
     def test_shows_the_detour_that_traffic_took(self, page: Page) -> None:
         wait_until(lambda: re.fullmatch("Old patha → b → c → d New patha → [ef] → d", page.text(".paths li")))
 
+    def test_says_so_and_draws_no_path_for_the_present(self, page: Page) -> None:
+        assert page.text(".verdict.convicted .badge") == "pardoned" and "b is pardoned" in page.text(".steps")
+        assert page.text(".moment").startswith("Now") and not any(page.each("svg .route", "e.getAttribute('d')"))
+        assert "was convicted b" in page.text(".lane.convicted")
+
     def test_offers_no_command_that_fails(self, page: Page) -> None:
         wait_until(lambda: page.each(".story .testimony li:first-child, .story code", "e.tagName") == ["LI"])
 
@@ -132,6 +137,9 @@ class TestAMeshThatIsRestarted:
             wait_until(lambda: all(lab.status(name)["uptime_s"] < time.monotonic() - crashed for name in ALL))
             with watching(page, "--lab", lab.folder):
                 wait_until(lambda: note_date("after"))
+                wait_until(lambda: page.text("h1") == "b is convicted")
+                page.keep("restarted")
+                seen["timeline"] = page.text(".time")
                 lab.do({"crash": ALL})
                 wait_until(lambda: page.text("h1") == "No router answers")
                 page.keep("nobody-answers")
@@ -141,6 +149,9 @@ class TestAMeshThatIsRestarted:
 
     def test_keeps_the_dates_of_its_verdicts(self, seen: dict[str, Any]) -> None:
         assert seen["after"] == pytest.approx(seen["before"], abs=0.001)
+
+    def test_is_said_to_have_forgotten_its_failures_and_moves(self, seen: dict[str, Any]) -> None:
+        assert re.search("Failures and moves before .* may be missing", seen["timeline"])
 
     def test_is_not_said_to_exclude_nothing_while_no_router_answers(self, seen: dict[str, Any]) -> None:
         assert not re.search("No router, link or segment is excluded|Nothing has happened", seen["unanswered"])

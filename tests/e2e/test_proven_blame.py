@@ -30,6 +30,7 @@ def claiming(name, evidence=None):
             reply.update(exclusions=[verdict(name)], max_compromised=0)
         if request["command"] == "events":
             reply["events"] = [verdict(name) | {"event": "excluded", "t": time.time()}]
+            reply["dates"] = []
         if request["command"] == "evidence" and evidence:
             return [json.dumps({"evidence": evidence.hex()}).encode() + b"\n"]
         if request["command"] == "credentials":
@@ -198,7 +199,7 @@ def test_watch_prints_a_verdict_that_comes_again_though_no_event_ended_it(mesh, 
     mesh.await_blame()
     begins = verdict(again) | {"event": "excluded"}
     script = [event | {"t": n} for n, event in enumerate([begins, *between, begins, {"event": "reloaded"}])]
-    routers = [mesh.liar(name, lambda _, reply: reply.update(events=script)) for name in "abc"]
+    routers = [mesh.liar(name, lambda _, reply: reply.update(events=script, dates=[])) for name in "abc"]
     with running("watch", "--recent", "--json", *mesh.sockets(*routers)) as watch:
         events = itertools.takewhile(lambda event: event["event"] != "reloaded", map(json.loads, watch.stdout))
         assert [event.get("id") for event in events].count(again) == 2

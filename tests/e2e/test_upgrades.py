@@ -140,6 +140,14 @@ def test_old_evidence_files_are_valid_and_so_are_those_made_from_old_stores(old:
     assert all(old.is_valid(tmp_path / file) for file in files)
 
 
+def test_old_stores_tell_of_the_blame_that_has_ended(old: OldMesh, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setenv("TALLY_KEYS", str(old.keys))
+    old.upgrade()
+    stories = json.loads(tally("explain", "--json", *old.sockets(*NAMES), check=False).stdout)["verdicts"]
+    assert [one["pardoned"] for one in stories if one["id"] == "convicted:x"] == [["x"]]
+    assert any(one["narrowed_to"] == "hub" for one in stories)
+
+
 def test_an_old_key_folder_keeps_every_key_and_still_signs_pardons(old: OldMesh) -> None:
     def identities() -> list[tuple[int, int, bytes]]:
         signers = [Signer(old.keys / "routers" / name) for name in NAMES]

@@ -132,3 +132,32 @@ def test_the_loss_in_a_router_that_swallows_large_datagrams_is_not_called_none(t
         eventually(lambda: bounds()[1] >= lost > 0, f"explain to allow for the {lost} packets that were lost")
         assert bounds()[0] <= lost
         assert re.search(r"Hurt +acme: (up to )?[1-9]", tally("explain", "c", *sockets))
+
+
+CUT: Row = {"at_s": 5, "cut": [["de", "pl"]], "for_s": 12}
+EARLIER_FAULTS: dict[str, Row] = {
+    "cuts here and elsewhere": {
+        "topology": str(ROOT / "examples/topologies/geant.yaml"), "protocol": {"k": 2, "max_compromised": 1},
+        "events": [CUT, {"at_s": 50, "partition": ["pt", "es"], "for_s": 8}]},
+    "a cut that makes a report overdue before the link is down": {
+        "topology": {"routers": [{"name": name} for name in ("pt", "es", "de", "pl")],
+                     "links": [{"ends": ends.split(), "cost": 1, "delay_ms": 3} for ends in ("pt es", "es de", "de pl")]},
+        "protocol": {"k": 1, "max_compromised": 1, "dead_time_ms": 1000}, "events": [CUT]},
+}
+
+
+@pytest.mark.parametrize("faults", EARLIER_FAULTS)
+def test_an_earlier_cut_on_the_victims_route_is_not_counted_into_the_incident(tmp_path: Path, faults: str) -> None:
+    attack = {"routers": ["de"], "action": "drop", "rate": 0.02, "customer": "acme", "cover": "none"}
+    scenario = EARLIER_FAULTS[faults] | {
+        "duration_s": 100, "events": [*EARLIER_FAULTS[faults]["events"], {"at_s": 91, "attack": attack}],
+        "traffic": {"pps_per_router": 0, "streams": [{"name": "acme", "from": "pt", "to": "pl", "pps": 1000}]}}
+    (tmp_path / "scenario.yaml").write_text(yaml.safe_dump(scenario))
+    tally("sim", "run", tmp_path / "scenario.yaml", "--out", tmp_path / "run")
+    attacked = json.loads((tmp_path / "run/run.json").read_text())["started_at"] + 91
+    story = json.loads(tally("explain", "de", "--json", "--run", tmp_path / "run"))["verdicts"][0]
+    assert story["id"] == "convicted:de" and story["harm"]
+    assert min(harm["first_at"] for harm in story["harm"]) >= attacked
+    sent_since = 1000 * (story["spread"] - attacked)
+    assert sum(damage(harm) + harm["unreported"] for harm in story["harm"]) <= sent_since
+    assert all("de" in harm["found_at"] for harm in story["untied_harm"] if harm["cause"] == "LINK_FAILURE")

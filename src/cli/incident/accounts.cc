@@ -58,9 +58,7 @@ void Account::add_event(const Json& event) {
 }
 
 void Account::keep_events(size_t most) {
-  auto surplus = std::ssize(events) - static_cast<ptrdiff_t>(most);
-  std::erase_if(events, [&](const TimedEvent& timed) { return !is_blame(timed.event.verdict()) && surplus-- > 0; });
-  events.erase(events.begin(), events.begin() + std::max<ptrdiff_t>(surplus, 0));
+  events.erase(events.begin(), events.end() - std::min(std::ssize(events), static_cast<ptrdiff_t>(most)));
 }
 
 bool Account::holds(const std::string& id) const {

@@ -48,9 +48,10 @@ struct Account {
   std::vector<TimedEvent> events;    // oldest first, without the routine ones
   bool is_on_panel = true;           // else it was asked for its status only: see panel.h
   Json process;                      // as in a status, of a router that is asked now
+  std::vector<pb::Spell> spells;     // likewise, on the panel: its ledger's dates, which go before its events'
 
   void add_event(const Json& event);
-  // Forgets the oldest beyond so many. Those of blame go last.
+  // Forgets the oldest beyond so many.
   void keep_events(size_t most);
   bool holds(const std::string& id) const;
   // By its own word: how many routers it is joined to, with itself and without convicts; and whether most are not.

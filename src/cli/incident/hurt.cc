@@ -46,9 +46,12 @@ uint64_t known_damage(const pb::Harm& harm) {
   return harm.dropped() + harm.altered() + harm.invented() + harm.duplicated();
 }
 
+// Harm moves with a step of the mesh's time, unless its ingress has restarted in between. So either reading will do.
 bool is_timely(const pb::Harm& harm, const Story& story, bool is_proven) {
-  if (story.until && harm.first_at() > *story.until + kHarmAfterVerdict) return false;
-  return is_proven || harm.last_at() >= story.from - kHarmBeforeVerdict;
+  return std::ranges::any_of(std::array{Story::Steps(), story.steps}, [&](const Story::Steps& steps) {
+    if (story.until && harm.first_at() > *story.until + steps.since_end + kHarmAfterVerdict) return false;
+    return is_proven || harm.last_at() >= story.from + steps.since_beginning - kHarmBeforeVerdict;
+  });
 }
 
 // Until a pardon kills the blamed key, a later one clears nobody.
@@ -61,6 +64,12 @@ bool is_of_another_incident(const pb::Harm& harm, const Keys& blamed, bool has_e
 }
 
 bool is_overflow(const pb::Harm& harm) { return harm.cause() == pb::Harm::OVERFLOW; }
+
+// Another router's queue has owned up to it, or it was on its way when a link between others failed.
+bool is_explained_elsewhere(const pb::Harm& harm, const Names& part) {
+  const Names found = names_of(harm.found_at());
+  return is_overflow(harm) ? !lies_in(found, part) : harm.cause() == pb::Harm::LINK_FAILURE && !overlap(found, part);
+}
 
 // An excuse may be true, even a convict's. So blame answers only for what a contradiction places, and a queue's drops
 // count only against those who can have earned the verdict by them.
@@ -158,13 +167,20 @@ std::string counts_text(const Harms& harms, std::string_view word_for_missing) {
   return in_words(parts);
 }
 
-// What went unreported on a victim's route belongs with what it is known to have lost there.
-void add_unreported_to_victims(Hurt& hurt) {
-  std::map<std::pair<std::string, Names>, pb::Harm*> victims;
-  for (pb::Harm& harm : hurt.tied) victims.try_emplace({harm.customer(), names_of(harm.routers())}, &harm);
+// What went unreported on a victim's route belongs with what it is known to have lost there, if it was lost in the
+// same place or at that time. An earlier cut's was not.
+void add_unreported_to_victims(Hurt& hurt, const Story& story) {
+  std::multimap<std::pair<std::string, Names>, pb::Harm*> victims;
+  for (pb::Harm& harm : hurt.tied) victims.insert({{harm.customer(), names_of(harm.routers())}, &harm});
   for (pb::Harm& harm : hurt.untied) {
-    const auto victim = victims.find({harm.customer(), names_of(harm.routers())});
-    if (victim == victims.end()) continue;
+    const Names route = names_of(harm.routers());
+    const bool is_in_place = is_placed(harm, story, part_under_verdict(route, story.routers));
+    const auto [first, end] = victims.equal_range({harm.customer(), route});
+    const auto victim = std::find_if(first, end, [&](const auto& one) {
+      return is_in_place || (harm.first_at() >= one.second->first_at() - kTimeToCount &&
+                             harm.first_at() <= one.second->last_at() + kHarmAfterVerdict);
+    });
+    if (victim == end) continue;
     victim->second->set_unreported(victim->second->unreported() + harm.unreported());
     harm.clear_unreported();
   }
@@ -175,7 +191,7 @@ void note_gaps(Hurt& hurt, const Story& story, const Account& account) {
   const pb::Status& status = *account.status;
   if (static_cast<size_t>(status.harm_size()) >= limits::kMostHarms) hurt.full_books.push_back(account.name);
   if (!story.excludes()) return;
-  const double age = status.mesh_time() - story.from;
+  const double age = status.mesh_time() - story.from - story.steps.since_beginning;
   hurt.is_early |= std::abs(age) < kTimeToCount + (story.blames() ? 0 : seconds(limits::kRunIdle));
   const double started_after = age - status.uptime_s();
   if (started_after > 0 && started_after < kTimeToRestart) hurt.restarted.push_back(account.name);
@@ -192,8 +208,8 @@ void add_account(Hurt& hurt, const Story& story, const Account& account) {
     const Names others = others_blamed_for(harm, story);
     const bool is_tied = known_damage(harm) > 0 && is_placed(harm, story, part) && !is_anothers(harm, part, others);
     if (!is_timely(harm, story, is_tied && story.blames())) continue;
-    // Another router's queue has owned up to these. And `congested` is no reason to list all that passed.
-    if (!is_tied && (!story.excludes() || (is_overflow(harm) && !lies_in(names_of(harm.found_at()), part)))) continue;
+    // `congested` is no reason to list all that passed.
+    if (!is_tied && (!story.excludes() || is_explained_elsewhere(harm, part))) continue;
     pb::Harm& row = (is_tied ? hurt.tied : hurt.untied).emplace_back(harm);
     // A conviction that has replaced an accusation may still keep the traffic away.
     if (story.until &&
@@ -230,7 +246,7 @@ Hurt Hurt::by(const Story& story, const Accounts& accounts) {
     if (account.status) add_account(hurt, story, account);
   }
   std::ranges::stable_sort(hurt.tied, std::greater(), known_damage);
-  add_unreported_to_victims(hurt);
+  add_unreported_to_victims(hurt, story);
   const std::set<std::string> blamed_too(hurt.blamed_too.begin(), hurt.blamed_too.end());
   hurt.blamed_too.assign(blamed_too.begin(), blamed_too.end());
   // No accident forges a packet.

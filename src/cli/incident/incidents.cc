@@ -14,29 +14,34 @@ struct Holding {
   const pb::Event* cause = nullptr;
   double from = 0;
   std::optional<double> until;
+  Names pardoned;
+  Story::Steps steps;
 };
 
-// Of the verdicts in force whose first events the router has lost.
-std::map<Incident, double> dates_in_the_ledger_of(const Account& account) {
-  std::map<Incident, double> dates;
-  if (!account.status) return dates;
-  for (const pb::Exclusion& one : account.status->exclusions()) {
-    if (one.taken_at() > 0) dates[{one.id(), keys_in(one)}] = one.taken_at();
-  }
-  return dates;
+double steps_since(const pb::Date& date, const pb::Spell& spell) {
+  return static_cast<double>(spell.shift_s()) - static_cast<double>(date.shift_s());
 }
 
+// The events are all that a finished run has left, and all that tells of `congested`.
 std::map<Incident, Holding> holdings_of(const Account& account) {
-  const std::map<Incident, double> taken = dates_in_the_ledger_of(account);
   std::map<Incident, Holding> holdings;
   for (const auto& [t, event] : account.events) {
     const Incident incident(event.id(), keys_in(event));
     const auto held = holdings.find(incident);
     const bool holds = held != holdings.end() && !held->second.until;
-    const double stored = taken.contains(incident) ? taken.at(incident) : event.epoch();
-    const double from = event.epoch() > 0 ? std::min(t, stored) : t;
+    const double from = event.epoch() > 0 ? std::min<double>(t, event.epoch()) : t;
     if (event.event() == "excluded" && !holds) holdings[incident] = {&event, from};
-    if (event.event() == "readmitted" && holds) held->second.until = t;
+    if (event.event() != "readmitted" || !holds) continue;
+    held->second.until = t;
+    held->second.pardoned = names_of(event.pardoned());
+  }
+  for (const pb::Spell& spell : account.spells) {
+    const pb::Event& says = spell.says();
+    Holding& holding = holdings[{says.id(), keys_in(says)}];
+    holding = {&says, spell.from().at(), std::nullopt, names_of(says.pardoned()), {steps_since(spell.from(), spell)}};
+    if (spell.until().at() == kEndUnknown) continue;
+    holding.until = spell.until().at();
+    holding.steps.since_end = steps_since(spell.until(), spell);
   }
   return holdings;
 }
@@ -78,7 +83,8 @@ struct Reports {
   uint32_t remaining_by_its_ends_s = 0;  // its author is one of those, and alone knows if it has been prolonged
   std::vector<double> began;
   std::vector<double> ended;
-  std::vector<double> stored_dates;  // of those that hold it, and have lost its event
+  std::vector<Holding> holdings;
+  std::vector<double> epochs;  // of those that hold it, and were not asked for its date
 };
 
 template <typename Cause>
@@ -93,6 +99,7 @@ void add_reports(std::map<Incident, Reports>& all, const Account& account,
   for (const auto& [incident, holding] : holdings) {
     Reports& reports = all[incident];
     reports.remembered.push_back(version_of(account, *holding.cause));
+    reports.holdings.push_back(holding);
     reports.began.push_back(holding.from);
     reports.ended.push_back(holding.until.value_or(kEndUnknown));
   }
@@ -102,8 +109,7 @@ void add_reports(std::map<Incident, Reports>& all, const Account& account,
     Reports& reports = all[incident];
     reports.held.push_back(version_of(account, exclusion));
     const bool is_of_other_keys = !incident.second.empty() && keys_in(exclusion) != incident.second;
-    if (!holdings.contains(incident) && !is_of_other_keys)
-      reports.stored_dates.push_back(exclusion.taken_at() > 0 ? exclusion.taken_at() : exclusion.epoch());
+    if (!holdings.contains(incident) && !is_of_other_keys) reports.epochs.push_back(exclusion.epoch());
     if (!exclusion.has_remaining_s()) continue;
     reports.remaining_s.push_back(exclusion.remaining_s());
     if (std::ranges::count(exclusion.routers(), account.name) > 0)
@@ -126,8 +132,7 @@ std::vector<uint32_t> ids_of(const Names& routers, std::vector<Reports::Version>
   return commonest(versions, &Reports::Version::ids).ids;
 }
 
-// What routers hold now overrules what their events suggest. A verdict older than their events is dated by their
-// ledgers.
+// What routers hold now overrules what their events suggest.
 Story story_of(const std::string& id, Reports reports, size_t liars) {
   const std::vector<Reports::Version>& versions = reports.held.empty() ? reports.remembered : reports.held;
   const Reports::Version& usual = commonest(versions, &Reports::Version::detail);
@@ -144,12 +149,16 @@ Story story_of(const std::string& id, Reports reports, size_t liars) {
     std::ranges::sort(times);
     story.remaining_s = std::max(times[times.size() / 2], reports.remaining_by_its_ends_s);
   }
-  if (reports.began.size() <= 2 * liars) std::ranges::copy(reports.stored_dates, std::back_inserter(reports.began));
+  if (reports.began.size() <= 2 * liars) std::ranges::copy(reports.epochs, std::back_inserter(reports.began));
   std::tie(story.from, story.spread) = range_of(reports.began, liars);
   if (const auto all = range_of(reports.began, 0);
       reports.began.size() <= 2 * liars && std::max(story.from - all.first, all.second - story.spread) > kDatesAgree)
     story.disputed_dates = all;
   if (reports.held.empty()) story.until = range_of(reports.ended, liars).second;
+  if (reports.holdings.empty()) return story;
+  story.steps = commonest(reports.holdings, &Holding::steps).steps;
+  if (story.until) story.pardoned = commonest(reports.holdings, &Holding::pardoned).pardoned;
+  std::erase_if(story.pardoned, [&](const std::string& router) { return !story.names(router); });
   return story;
 }
 

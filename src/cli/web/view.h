@@ -14,6 +14,7 @@
 //   totals                          as in report.json
 //   answering                       live only: witnesses, and convicted routers, which answer but are not believed
 //   with_history                    live only: the witnesses that were asked for their events
+//   forgotten                       live only: {routers, until}, if their events do not go back to the start
 //   complete, split and others      live only: incident::Coverage::json
 #pragma once
 

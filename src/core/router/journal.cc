@@ -16,6 +16,26 @@ pb::Event make(std::string_view name, std::string_view detail = {}) {
 
 }  // namespace
 
+pb::Event event_about(const verdict::Exclusion& exclusion, const routing::Topology& topology) {
+  const auto [id, shown] = as_shown(exclusion, topology);
+  pb::Event event = make("", exclusion.detail);
+  event.set_id(id);
+  event.set_verdict(std::string(verdict::name_of(exclusion.verdict)));
+  for (const auto& router : shown.routers) event.add_routers(router.name);
+  for (const auto& router : shown.routers) event.add_ids(number(router.id));
+  if (is_blame(exclusion.verdict)) {
+    for (const auto& router : shown.routers) event.add_generations(router.generation);
+  }
+  return event;
+}
+
+void add_pardoned(pb::Event& event, const verdict::ExcludedSet& pardons) {
+  for (int i = 0; i < std::min({event.routers_size(), event.ids_size(), event.generations_size()}); ++i) {
+    if (wire::is_router_id(event.ids(i)) && pardons.is_dead_key(wire::router_id(event.ids(i)), event.generations(i)))
+      event.add_pardoned(event.routers(i));
+  }
+}
+
 void Journal::note(std::string_view event, std::string_view detail) { host_.log(make(event, detail)); }
 
 void Journal::record(std::string_view name, const std::string& id) {
@@ -101,16 +121,16 @@ void Journal::order(const pb::Order& order) {
 }
 
 void Journal::exclusion(std::string_view name, const verdict::Exclusion& exclusion, bool is_old) {
-  const auto [id, shown] = as_shown(exclusion, topology_);
-  pb::Event event = make(name, exclusion.detail);
+  pb::Event event = event_about(exclusion, topology_);
+  event.set_event(std::string(name));
   if (is_old) event.set_epoch(exclusion.epoch);
-  event.set_id(id);
-  event.set_verdict(std::string(verdict::name_of(exclusion.verdict)));
-  for (const auto& router : shown.routers) event.add_routers(router.name);
-  for (const auto& router : shown.routers) event.add_ids(number(router.id));
-  if (is_blame(exclusion.verdict)) {
-    for (const auto& router : shown.routers) event.add_generations(router.generation);
-  }
+  host_.log(event);
+}
+
+void Journal::readmitted(const verdict::Exclusion& exclusion, const verdict::ExcludedSet& now) {
+  pb::Event event = event_about(exclusion, topology_);
+  event.set_event("readmitted");
+  add_pardoned(event, now);
   host_.log(event);
 }
 

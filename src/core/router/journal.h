@@ -7,6 +7,11 @@
 
 namespace tallymesh {
 
+// All but the event's name.
+pb::Event event_about(const verdict::Exclusion& exclusion, const routing::Topology& topology);
+// To such an event about blame, its routers whose keys the `pardons` have killed.
+void add_pardoned(pb::Event& event, const verdict::ExcludedSet& pardons);
+
 class Journal {
  public:
   Journal(Host& host, const wire::Self& self, const routing::Topology& topology)
@@ -25,6 +30,7 @@ class Journal {
   void traced(const Route& route, std::string_view why, std::optional<Duration> waited);
   void order(const pb::Order& order);
   void exclusion(std::string_view event, const verdict::Exclusion& exclusion, bool is_old = false);
+  void readmitted(const verdict::Exclusion& exclusion, const verdict::ExcludedSet& now);
 
  private:
   void record(std::string_view event, const std::string& id);

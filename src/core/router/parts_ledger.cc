@@ -43,6 +43,7 @@ void Router::Parts::on_durable(const verdict::Record& record, RouterId from, con
   readiness_.on_record();
   ledger_sync.announce(record, from, record.blames() && blame_in(before) != blame_in(ledger.excluded()));
   obey(before, record.id());
+  dates.on_change(before, &record);
   flood_watch_.on_record(record);
 }
 
@@ -64,7 +65,7 @@ void Router::Parts::obey(const verdict::ExcludedSet& before, const std::string& 
     journal.exclusion("excluded", exclusion, /*is_old=*/!links.caught_up());
   }
   for (const auto& one : before.all()) {
-    if (has_ended(one)) journal.exclusion("readmitted", one.second);
+    if (has_ended(one)) journal.readmitted(one.second, now);
   }
 }
 
@@ -150,6 +151,7 @@ void Router::Parts::follow_highest_f() {
   ledger.set_f(highest->max_compromised);
   ledger_sync.offer_blame_again();
   obey(before, "");
+  dates.on_change(before, nullptr);
 }
 
 }  // namespace tallymesh

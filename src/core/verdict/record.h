@@ -3,6 +3,7 @@
 
 #include <functional>
 
+#include "base/clock.h"
 #include "base/limits.h"
 #include "base/shared.h"
 #include "wire/certificate.h"
@@ -39,6 +40,14 @@ struct Rank {
   uint32_t version = 0;
 };
 
+// By the mesh's time of that moment, for the operator. It never changes. The shift tells of the steps since.
+struct Date {
+  double at = 0;  // Unix seconds
+  Shift shift{};
+
+  static Date now(const Clock& clock) { return {seconds(clock.mesh().time_since_epoch()), clock.shift()}; }
+};
+
 struct Record {
   enum class Kind : uint8_t { kAccusation, kFinding, kDeclaration, kPardon };
   struct Party {
@@ -52,7 +61,7 @@ struct Record {
   std::vector<Party> parties;      // in path order, a declaration's author first; for a pardon, with the new generation
   std::optional<Verdict> verdict;  // none for a pardon or a free slot
   Epoch epoch = 0;
-  double taken_at = 0;        // by this router: see pb::Exclusion
+  Date taken;                 // when this router began to store it, or an earlier record of the same verdict
   bool is_date_seen = false;  // a verdict without blame came here at about its date, so the mesh has been there
   std::string detail;
   bool was_cut_off = false;             // as in pb::Declaration
@@ -87,6 +96,8 @@ struct Record {
   // The highest such figure, from `certified_f` up. 0 if it needs no witnesses, or there is none.
   size_t highest_f() const;
 
+  // Earlier releases stored none with some records. The epoch tells in which second those were made.
+  Date date() const { return taken.at > 0 ? taken : Date{std::max(epoch - (limits::kDelta + 1.0), 1.0)}; }
   bool blames() const { return verdict && is_blame(*verdict); }
   // Over 3 kB, and a millisecond to check.
   bool is_large() const { return grounds->size() > 8; }

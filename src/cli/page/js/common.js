@@ -14,6 +14,9 @@ const nameOf = routers => routers.join(' – ');
 const fewOf = routers => routers.length > 3 ? plural(routers.length, 'router') : routers.join(', ');
 const holdsAt = (spell, t) => spell.from <= t && (spell.until == null || t < spell.until);
 const inForce = verdict => verdict.until == null;
+// An ended verdict must not read as one in force.
+const stateOf = verdict => inForce(verdict) ? verdict.verdict
+    : verdict.verdict === 'convicted' && verdict.pardoned.length > 0 ? 'pardoned' : `was ${verdict.verdict}`;
 // Whether an empty list may be read as "none".
 const knowsAll = view => !view.stale && view.witnesses > 0 && view.complete !== false;
 const excludes = verdict => verdict.claim !== 'congested';

@@ -151,7 +151,9 @@ function NetworkMap({view, moment, selected, detour, found, onSelect}) {
   const [box, width, height] = useSize();
   const [svg, zoom, zoomTo] = useZoom();
   const [opened, setOpened] = useState(new Set());
-  const routes = detour ? [detour.routers, detour.new_route] : [];
+  // An incident that has ended says nothing of the paths since.
+  const showsPaths = detour && (inForce(selected) || (moment != null && moment < selected.until));
+  const routes = showsPaths ? [detour.routers, detour.new_route] : [];
   // A live view is new every second, and the map must not move unless the network has changed.
   const layout = useMemo(() => layOut(view, width || 900, height || 500), [width, height, view.routers.length, view.links.length]);
   const scene = useMemo(() => sceneOf(view, layout, opened, troublesAt(view, moment), routes, [...found ?? []]),

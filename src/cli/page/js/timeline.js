@@ -11,12 +11,14 @@ function omissionsOf(view) {
                   streams: view.streams.length};
   const cuts = Object.entries(totals).filter(([, total]) => total > MOST_LANES).map(([kind, total]) => `${MOST_LANES} of ${count(total)} ${kind}`);
   return [cuts.length > 0 && `It shows only ${new Intl.ListFormat('en-GB').format(cuts)}.`,
-          view.with_history < view.witnesses && `Past failures and moves are only those that ${view.with_history} of the routers saw.`].filter(Boolean);
+          view.with_history < view.witnesses && `Past failures and moves are only those that ${view.with_history} of the routers saw.`,
+          view.forgotten && `Failures and moves before ${timeLabel(view, view.forgotten.until)} may be missing: the events of ` +
+                            `${fewOf(view.forgotten.routers)} go back no further. A router forgets them when it restarts.`].filter(Boolean);
 }
 
 function lanesOf(view) {
   const verdictLane = verdict => ({
-    kind: verdict.verdict, label: `${verdict.verdict} ${nameOf(verdict.routers)}`, verdict: verdict.incident,
+    kind: verdict.verdict, label: `${inForce(verdict) ? '' : 'was '}${verdict.verdict} ${nameOf(verdict.routers)}`, verdict: verdict.incident,
     held: [verdict], bars: [{from: verdict.from, until: verdict.spread}],
   });
   const ticks = (kind, label, spells) => spells.length ? [{kind, label, bars: spells.map(({from}) => ({from, until: from}))}] : [];
@@ -112,7 +114,7 @@ function Timeline({view, moment, selected, onMoment, onSelect}) {
     <div ref=${box}><svg width=${width} height=${height + 18} role="img" aria-label="Timeline">
       <clipPath id="plot"><rect x=${GUTTER} width=${x.range()[1] - GUTTER} height=${PLOT} /></clipPath>
       <${Grid} ...${{view, x, height}} />
-      ${lanes.length + streams.length === 0 && html`<text y="14">${knowsAll(view) ? 'Nothing has happened.' : 'What has happened is not known.'}</text>`}
+      ${lanes.length + streams.length === 0 && html`<text y="14">${knowsAll(view) ? `Nothing has happened${view.forgotten ? ` since ${timeLabel(view, view.forgotten.until)}` : ''}.` : 'What has happened is not known.'}</text>`}
       ${lanes.map((lane, i) => html`<${Lane} ...${{lane, x, onSelect}} y=${i * LANE} end=${view.end} />`)}
       ${streams.map((stream, i) => html`<${DeliveryPlot} ...${{stream, x}} y=${lanes.length * LANE + i * PLOT + 4} />`)}
       ${moment != null && html`<line class="cursor" x1=${x(moment)} x2=${x(moment)} y2=${height} />`}

@@ -5,9 +5,17 @@ const SKEW_S = 0.25;
 
 const touches = (route, verdict) => verdict.routers.every(name => name === ANY_ROUTER || route.includes(name));
 
+const isOfOneIncident = (accusation, verdict) => blames(verdict)
+    ? Object.entries(verdict.generations).every(([name, key]) => accusation.generations[name] === key) : holdsAt(accusation, verdict.from);
+
+const strikesOf = (view, verdict) => view.strikes?.filter(strike => verdict.routers.includes(strike.router) && holdsAt(strike.key, verdict.from)) ?? [];
+const accusationsOf = (view, verdict) => view.verdicts?.filter(other => other !== verdict && other.verdict === 'accused' &&
+                                                                        touches(other.routers, verdict) && isOfOneIncident(other, verdict)) ?? [];
+
 function movesFor(view, verdict) {
-  // In a large mesh some traffic is always leaving any hub, for congestion.
-  const earliest = verdict.noticed == null ? -Infinity : Math.min(verdict.noticed, verdict.from) - SKEW_S;
+  // Traffic also leaves a router for congestion, a cut or a drain. So blame has only the moves since its first sign.
+  const signs = [verdict.noticed, verdict.from, ...[...strikesOf(view, verdict), ...accusationsOf(view, verdict)].map(sign => sign.from)];
+  const earliest = verdict.noticed == null && !blames(verdict) ? -Infinity : d3.min(signs) - SKEW_S;
   const earlier = view.verdicts?.filter(other => other.id === verdict.id && other.from < verdict.from) ?? [];
   const turn = {from: d3.max(earlier, other => other.until) ?? -Infinity, until: verdict.narrowed_to ? null : verdict.until};
   return view.moves.filter(move => move.from > earliest && Math.abs(move.from - verdict.from) < NEAR_S && holdsAt(turn, move.from) &&
@@ -19,13 +27,13 @@ function detoursOf(view, verdict) {
   return verdict.harm.length ? verdict.harm : movesFor(view, verdict).slice(0, 1);
 }
 
-const isOfOneIncident = (accusation, verdict) => blames(verdict)
-    ? Object.entries(verdict.generations).every(([name, key]) => accusation.generations[name] === key) : holdsAt(accusation, verdict.from);
+function endingOf({narrowed_to, pardoned, may_have_ended_earlier}) {
+  if (narrowed_to) return `Replaced by the conviction of ${narrowed_to}`;
+  return pardoned.length > 0 ? `${pardoned[0]} is pardoned` : may_have_ended_earlier ? 'Verdict has ended by now' : 'Verdict ends';
+}
 
 function stepsOf(view, verdict) {
-  const strikes = view.strikes.filter(strike => verdict.routers.includes(strike.router) && holdsAt(strike.key, verdict.from));
-  const accusations = view.verdicts.filter(other => other !== verdict && other.verdict === 'accused' && touches(other.routers, verdict) &&
-                                                    isOfOneIncident(other, verdict));
+  const [strikes, accusations] = [strikesOf(view, verdict), accusationsOf(view, verdict)];
   const steps = [
     strikes.length ? [d3.min(strikes, strike => strike.from), 'First harmful packet']
                    : [verdict.noticed, 'An ingress first learns of damage'],
@@ -34,9 +42,12 @@ function stepsOf(view, verdict) {
     [d3.min(accusations, other => other.from), 'First link or segment accused'],
     [verdict.from, `First router holds it ${verdict.verdict}`],
     [verdict.spread, `${verdict.holders} of ${plural(view.witnesses, 'router')} ${excludes(verdict) ? 'exclude' : 'have heard'} it`],
-    [verdict.until, verdict.narrowed_to ? `Replaced by the conviction of ${verdict.narrowed_to}` : 'Verdict ends'],
+    [verdict.until, endingOf(verdict)],
   ];
-  return d3.sort(steps.filter(([t]) => t != null).map(([t, text]) => ({t, text})), step => step.t);
+  const dated = steps.filter(([t]) => t != null).map(([t, text]) => ({t, text}));
+  if (!verdict.clock_was_set_back) return d3.sort(dated, step => step.t);
+  // No time can be reckoned across that, and the harm's dates have moved with the clock.
+  return dated.slice(-3, -1).concat({text: `${endingOf(verdict)}, after the clock was set back`});
 }
 
 const HARM_COLUMNS = {dropped: 'dropped', altered: 'altered', invented: 'invented', duplicated: 'duplicated', overflow: 'full queue',
@@ -98,7 +109,7 @@ function Story({view, verdict, detour, onDetour}) {
     ${detour && part('Where traffic went', html`<${Paths} ...${{verdict, detour}} />`)}
     ${tellsHarm && part('Not tied to it, or unknown', html`<${UntiedHarm} verdict=${verdict} />`)}
     ${part(`What happened, from ${timeLabel(view, steps[0].t)}`,
-           html`<ol class="steps">${steps.map(step => html`<li><span>+${span(step.t - steps[0].t)}</span>${step.text}</li>`)}</ol>`)}
+           html`<ol class="steps">${steps.map(step => html`<li><span>${step.t == null ? 'later' : `+${span(step.t - steps[0].t)}`}</span>${step.text}</li>`)}</ol>`)}
     ${(verdict.testimony.length > 0 || verdict.check) && part('Evidence', html`<${Evidence} verdict=${verdict} />`)}
   </div>`;
 }
@@ -112,7 +123,7 @@ function Verdicts({view, listed, found, selected, onSelect, ...story}) {
     ${listed.map(verdict => html`
       <div key=${verdict.incident} class="verdict ${verdict.verdict} ${inForce(verdict) ? '' : 'ended'}" data-id=${verdict.id}>
         <button aria-expanded=${verdict === selected} onClick=${() => onSelect(verdict === selected ? null : verdict.incident)}>
-          <span class="badge">${verdict.verdict}${verdict.doubtful && '?'}</span><b>${nameOf(verdict.routers)}</b>
+          <span class="badge">${stateOf(verdict)}${verdict.doubtful && '?'}</span><b>${nameOf(verdict.routers)}</b>
           ${verdict.congestion?.cannot_tell ? html`<span class="soft">cannot tell</span>` : isUnfounded(verdict) && html`<span class="soft">not borne out</span>`}
           <span class="soft">${timeLabel(view, verdict.from)}${inForce(verdict) ? '' : ` to ${timeLabel(view, verdict.until)}`}</span>
         </button>
