@@ -102,5 +102,6 @@ def test_a_verdict_without_blame_keeps_its_victims_when_the_mesh_steps(mesh: Sma
         if request["command"] == "events":
             reply["dates"] = [{"says": lossy, "from": {"at": now - 10}, "until": {"at": now - 5}, "shift_s": -HOUR}]
 
-    [story] = json.loads(tally("explain", "--json", *mesh.sockets(mesh.liar("a", edit)), check=False).stdout)["verdicts"]
+    told = tally("explain", "--json", *mesh.sockets(mesh.liar("a", edit)), check=False).stdout
+    [story] = json.loads(told)["verdicts"]
     assert [one["dropped"] for one in story["harm"]] == [7]

@@ -141,7 +141,8 @@ EARLIER_FAULTS: dict[str, Row] = {
         "events": [CUT, {"at_s": 50, "partition": ["pt", "es"], "for_s": 8}]},
     "a cut that makes a report overdue before the link is down": {
         "topology": {"routers": [{"name": name} for name in ("pt", "es", "de", "pl")],
-                     "links": [{"ends": ends.split(), "cost": 1, "delay_ms": 3} for ends in ("pt es", "es de", "de pl")]},
+                     "links": [{"ends": ends.split(), "cost": 1, "delay_ms": 3}
+                               for ends in ("pt es", "es de", "de pl")]},
         "protocol": {"k": 1, "max_compromised": 1, "dead_time_ms": 1000}, "events": [CUT]},
 }
 

@@ -14,6 +14,7 @@ constexpr size_t kMostEndedBlame = 1024;  // that is told: a rogue can make thou
 // Either end of a link may declare it, and names can be given out again.
 std::string key_of_spell(const pb::Event& says) {
   std::vector<std::pair<uint32_t, uint32_t>> routers;
+  routers.reserve(says.ids_size());
   for (int i = 0; i < says.ids_size(); ++i)
     routers.emplace_back(says.ids(i), i < says.generations_size() ? says.generations(i) : 0);
   if (std::lexicographical_compare(routers.rbegin(), routers.rend(), routers.begin(), routers.end()))
