@@ -1,6 +1,5 @@
 #include "daemon/process.h"
 
-#include <sys/timex.h>
 #include <fstream>
 
 namespace tallymesh {
@@ -19,13 +18,6 @@ ProcessStatus measure_process() {
   process.rss_bytes = bytes_after("\nVmRSS:");
   process.max_rss_bytes = bytes_after("\nVmHWM:");
   return process;
-}
-
-// With no mode set, this changes nothing and needs no privilege.
-bool is_kernel_clock_synchronised() {
-  timex state{};
-  const int result = ::adjtimex(&state);
-  return result >= 0 && result != TIME_ERROR;
 }
 
 Json to_json(const ProcessStatus& process) {

@@ -31,9 +31,6 @@ struct ProcessStatus {
 // Fills in CPU and memory.
 ProcessStatus measure_process();
 
-// Whether something such as NTP keeps the wall clock right.
-bool is_kernel_clock_synchronised();
-
 Json to_json(const ProcessStatus& process);
 
 // For how long the process's threads have run together, or the one with that clock. It takes a system call.

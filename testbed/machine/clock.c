@@ -18,10 +18,11 @@ enum { kSecond = 1000000000 };
 struct Clock {
   int64_t error_ns;
   int64_t is_synchronised;
+  int64_t writes_rtc;
 };
 
 // A sanitizer or an allocator may ask the time before `load` has run.
-static const struct Clock kRight = {0, 1};
+static const struct Clock kRight = {0, 1, 1};
 static const volatile struct Clock* host = &kRight;
 static __typeof__(clock_gettime)* next_clock_gettime;
 static __typeof__(recvmsg)* next_recvmsg;
@@ -64,8 +65,9 @@ int adjtimex(struct timex* state) {
     return -1;
   }
   const int is_synchronised = host->is_synchronised != 0;
-  *state = (struct timex){.status = is_synchronised ? 0 : STA_UNSYNC, .maxerror = is_synchronised ? 1000 : 16000000};
-  return is_synchronised ? TIME_OK : TIME_ERROR;
+  const int status = is_synchronised && host->writes_rtc ? 0 : STA_UNSYNC;
+  *state = (struct timex){.status = status, .maxerror = is_synchronised ? 1000 : 16000000};
+  return status == 0 ? TIME_OK : TIME_ERROR;
 }
 
 // The kernel dates datagrams by the wall clock.

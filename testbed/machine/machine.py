@@ -38,10 +38,11 @@ class Machine:
         os.close(descriptor)
         self.set_clock(synchronised=True)
 
-    def set_clock(self, error_s: float = 0, *, synchronised: bool) -> None:
-        """Running programs see it at once. A clock that is wrong and synchronised has a wrong time server."""
+    def set_clock(self, error_s: float = 0, *, synchronised: bool, writes_rtc: bool = True) -> None:
+        """Running programs see it at once. A clock that is wrong and synchronised has a wrong time server.
+        Unless its time service `writes_rtc`, it keeps the flag STA_UNSYNC set, as chrony does without rtcsync."""
         with open(self.clock, "r+b") as file:
-            file.write(struct.pack("qq", round(error_s * 1e9), synchronised))
+            file.write(struct.pack("qqq", round(error_s * 1e9), synchronised, writes_rtc))
 
     def reboot(self) -> None:
         """The mark is gone, and the monotonic clocks begin below 1 s. End its programs first, and see to its disk."""
