@@ -2,8 +2,9 @@
  * proven whole does. Any link may stay cut. Does a router gain a history without it? See src/core/router/history.h.
  *
  * The news of a link may overtake the records that crossed it. Time passes in rounds: in one, every record crosses each
- * link that is up, and the news of every failure arrives. DELTA rounds take a record across the line. A router begins a
- * history when its map has shown every link up for that long. Only the first to do so matters, so only it has a map.
+ * link that is up, and the news of every failure arrives. DELTA rounds take a record across the line. The operator's word
+ * comes, as `tally resume` waits for it to, when a router's map has shown every link up for that long, and begins a
+ * history there. Only the first to do so matters, so only it has a map.
  *
  * Each of these takes a guard away:
  * MAJORITY   most of the routers are enough

@@ -69,8 +69,8 @@ control_socket: /run/tallymesh/control.sock   # restart
 # Left out, it is the control socket's path with ".mark".
 mark: /run/tallymesh/control.sock.mark        # restart
 
-# A mesh that is new, or has been down as a whole, begins to seal by itself only at a host whose clock is synchronised.
-# Set this to false on hosts without NTP. If their disks and clocks all go back, old epochs are then sealed again.
+# The router seals and answers only once its host's synchronised clock, or `tally resume`, has borne out the mesh's time.
+# Set this to false on hosts without NTP. It then seals by whatever time the mesh has, which a liar may have chosen.
 require_ntp: true
 
 # Of the JSON lines on standard error: debug, info, warning or error.

@@ -1,9 +1,12 @@
 # empty-disk-seals-twice: an epoch is sealed twice, differently
 
 **State:** partly fixed; the rest is impossible.
-**Known issue:** If every router loses its disk or is restored from an older copy, and all clocks go back too, old epochs are sealed again, perhaps with another set, once the operator runs `tally resume`, or at once with `require_ntp: false` or a time server that is wrong.
+**Known issue:** If every router loses its disk or is restored from an older copy, all clocks go back too, and the operator then runs `tally resume`, old epochs are sealed again, perhaps with another set. `tally resume --dry-run` shows the time by which they would be.
 
-**Now.** Most of a mesh no longer begins a history, and all of it does so only at a host whose clock is synchronised. If the operator waives or overrides that, no trace is left of the earlier seals. What follows is from before [that design](../whole-stores.md), which lists the tests that changed.
+**What is left.** Nothing is sealed after such a loss until [the operator's word](../the-operators-word.md), whatever `require_ntp` and the time servers say. After it, the routers have the inputs of a first boot, at which they must seal.
+`SealsNoEpochAgainThoughItDoesWithoutNtp` holds, and `SealsNoEpochAgainThoughTheOperatorResumesItByThatTime` is expected to fail.
+
+**Second design.** Most of a mesh no longer begins a history, and all of it does so only at a host whose clock is synchronised. If the operator waives or overrides that, no trace is left of the earlier seals. What follows is from before [that design](../whole-stores.md), which lists the tests that changed.
 
 **How it showed.** Four routers reboot 700 s behind, one with an empty disk. It seals 100 epochs a second time, and 30 of them with a newer verdict. The run's own check missed it, as it kept only each router's last seal of an epoch.
 
@@ -14,7 +17,7 @@ and a neighbour's bare word only for the 30 epochs that may be newer. See [Epoch
 
 The first design signed only a time. That was dropped unbuilt: one correct router that had ever been lured to 2096 would have given `f` liars a proof for all time to come. A range holds only what its signer lived through.
 
-**What is left.** Routers that reach no disk that was kept now seal only [within a week of the operator's word](empty-pair-votes.md) that the mesh is new. If their clocks go back into that week, their disks, certificates and clocks are just those of their first boot, at which they had to seal.
+**What was left then.** Routers that reach no disk that was kept now seal only [within a week of the operator's word](empty-pair-votes.md) that the mesh is new. If their clocks go back into that week, their disks, certificates and clocks are just those of their first boot, at which they had to seal.
 Nor does any rule help a mesh with at most `f` routers that sign. `AMeshThatGoesBackAndKeepsNoDisk` is expected to fail. The pinned scenario `stored-beyond-the-horizon` tears every disk, and meets this by chance. It still seals epochs twice, but now with the same sets, as [a probation that begins again](restart-changes-probation.md) keeps its verdict in force. So it holds, and that is no fix.
 
 **Test.** `AMeshThatGoesBackTwelveMinutesAndKeepsOneDisk.SealsNoEpochAgain`, and `ARouterWithAnEmptyDiskInAMeshWhoseClocksWentBack.SealsNoEpochASecondTime`, which was the expected failure. `tests/core/spent_proof_test.cc` has the rules.

@@ -1,7 +1,7 @@
 # few-know-the-time: at most f routers that know the time follow a larger group that guesses
 
 **State:** partly fixed; the rest is impossible.
-**Known issue:** While at most `f` running routers know the time, they follow a larger group that has booted with one wrong clock and no NTP, unless that clock lies before the group's first seals. Nothing is then sealed until `tally resume`, or 30 s after more than `f` hosts have NTP.
+**Known issue:** While at most `f` running routers know the time, they follow a larger group that has booted with one wrong clock and no NTP, unless that clock lies before the group's first seals. A router then seals nothing until its own `tally resume`, or until 30 s after its host and `f` others have NTP.
 
 **How it showed.** It was known when [the vote](../knowing-the-time.md) was designed.
 

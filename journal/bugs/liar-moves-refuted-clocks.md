@@ -1,7 +1,9 @@
 # liar-moves-refuted-clocks: one liar sets the time of routers whose disks refute their clocks
 
-**State:** partly fixed; the rest is impossible.
-**Known issue:** If a liar claims the wrong time with which some correct hosts have booted, their routers seal by it, though no synchronised clock bears it out. If they are most of the mesh, so do the others.
+**State:** fixed.
+
+**In the end** [only a router's own host, or the operator, bears out the time](../the-operators-word.md). A liar still steers such clocks, but nothing is sealed on its word.
+`SealsNoFutureEpochOnTheWordOfOneWhoseTimeFHostsShare` was the expected failure. Each host without NTP needs its own `tally resume`, which is the price that the argument below had refused. The rest of this page is about the witnesses that were deleted.
 
 **How it showed.** It was known when [few-know-the-time](few-know-the-time.md) was partly fixed, and is the price of that.
 

@@ -1,9 +1,11 @@
 # stale-mesh-size: after routers come or go, "most of the mesh" is too few, or too many
 
-**State:** partly fixed; the rest was tried and failed.
-**Known issue:** If the routers of an earlier, smaller mesh all reboot, and those that were linked to the rest since then come back with their old certificates, or are compromised and show them, they begin a history by themselves as long as they are over half of the size in their own. If they never saw the change, or have lost their disks since, `tally resume` goes by that size too, which can be nearly half or twice the true one: it may resume a minority without `--despite-partition`, or ask a majority for it.
+**State:** fixed.
 
-**Now.** Routers no longer count heads: an island begins a history when no certified link leads out of it, which is exact whatever the mesh's size. The size remains only as a guard against a gateway's old certificate, and for `tally resume`. Routers that all have the files of an earlier mesh have the inputs of that mesh. The same holds for `tally resume` while the only routers with the new size are away: two of five are resumed at a plain word, and three of four are not. Both are expected failures in `test_waiting_mesh.py`. What follows is from before [that design](../whole-stores.md), which lists the tests that changed.
+**In the end** [no history begins by itself](../the-operators-word.md), and `tally resume` counts by the mesh file. Without that file it goes ahead only if no certified link leads to a router that is away, and says how many routers it takes for the whole mesh.
+`ASiteThatWasOnceTheWholeMeshAndHasItsFilesOfThen` and the two runs in `test_waiting_mesh.py` were the expected failures. It costs one command after every host has rebooted. The rest of this page is how it came to that.
+
+**Second design.** Routers no longer count heads: an island begins a history when no certified link leads out of it, which is exact whatever the mesh's size. The size remains only as a guard against a gateway's old certificate, and for `tally resume`. Routers that all have the files of an earlier mesh have the inputs of that mesh. The same holds for `tally resume` while the only routers with the new size are away: two of five are resumed at a plain word, and three of four are not. Both are expected failures in `test_waiting_mesh.py`. What follows is from before [that design](../whole-stores.md), which lists the tests that changed.
 
 **How it showed.** A tester grew a line of three processes to five, and brought two back behind a cut, with empty or old disks. They sealed twelve epochs without a conviction, and `tally` said that nothing was excluded.
 A line of six was shrunk to four, and switched off for 20 s. The three that came back sealed nothing and refused to answer. Meshes that had had those sizes from the start did right.
@@ -35,5 +37,5 @@ A tester read the rule for `--new-mesh`, and saw no way in which it sets aside a
 Another grew three real routers to six, took three away, and restored the folder of three. Without `--new-mesh` all stayed `catching_up` after a power cut; with it and a reload they sealed, and kept their conviction.
 Two of the three sealed after a power cut whether the files had come by reload or by restart, and after `--replace`. When that mesh had grown to five, two waited and three sealed.
 
-**Tried: no history begins by itself.** With [the patch](stale-mesh-size.patch), `ASiteThatWasOnceTheWholeMeshAndHasItsFilesOfThen` holds. But every new mesh, and every power cut, then needs `tally resume`, which the guide promises that they do not: 20 of 72 tests of histories fail.
+**Tried: no history begins by itself.** With a patch of one line, `ASiteThatWasOnceTheWholeMeshAndHasItsFilesOfThen` holds. But every new mesh, and every power cut, then needs `tally resume`, which the guide promises that they do not: 20 of 72 tests of histories fail.
 And `tally resume` would go by the same stale size. A signed list of routers does not help, as an old image has an old list. It was not kept.

@@ -1,9 +1,9 @@
 # waits-for-the-operator: after a power cut, one router that stays away stops all sealing
 
 **State:** partly fixed; the rest is impossible.
-**Known issue:** When every host of a mesh or of a cut-off site has rebooted and one router stays away, or a compromised one keeps it away, the others forward and detect, but seal nothing, answer nothing and end no earlier probation until it is back or the operator runs `tally resume`; that breaks rows 18 and 34 of the promises. A single rebooted router waits likewise behind a cut, if no router there has stayed up and at most half of the mesh is there with a history.
+**Known issue:** When every host of a mesh or of a cut-off site has rebooted, its routers forward and detect, but seal nothing, answer nothing and end no earlier probation until one that has stayed up is back or the operator runs `tally resume`. So does a router whose host has no synchronised clock. That breaks rows 18 and 34 of the promises. A single rebooted router waits likewise behind a cut, if no router there has stayed up and at most half of the mesh is there with a history.
 
-**How it showed.** It is the price of [proving a store whole](../whole-stores.md), and was known before that was built.
+**How it showed.** It is the price of [proving a store whole](../whole-stores.md), and was known before that was built. Since [no history begins by itself](../the-operators-word.md), a mesh that is all back waits too.
 
 **Why it stays.** Row 18 wants a router with a neighbour to go on sealing, and row 34 wants a probation to end by itself. Row 26 wants a router with an old disk to catch up first.
 After a reboot, a kept disk and a backup are the same bytes. So routers that have all rebooted have the same inputs whether or not the one that is away holds a verdict which they have lost, and they seal in both cases or in neither.

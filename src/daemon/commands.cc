@@ -156,7 +156,8 @@ Json drain(const CommandTarget& target, const Json& request) {
 }
 
 Json resume(const CommandTarget& target, const Json& request) {
-  return done_unless(target.router.resume(request.value("despite_partition", false)));
+  const auto listed = request.contains("routers") ? std::optional(request.at("routers").get<uint32_t>()) : std::nullopt;
+  return done_unless(target.router.resume(request.value("despite_partition", false), listed));
 }
 
 Json roll_call(const CommandTarget& target, const Json& request) {

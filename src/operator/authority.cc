@@ -40,7 +40,6 @@ pb::Certificate certificate_of(const CertificateTerms& terms) {
   if (terms.lat) certificate.set_lat(*terms.lat);
   if (terms.lon) certificate.set_lon(*terms.lon);
   certificate.set_mesh_size(terms.mesh_size);
-  certificate.set_founded(terms.founded);
   certificate.set_next_id(terms.next_id);
   certificate.mutable_withdrawals()->Add(terms.withdrawals.begin(), terms.withdrawals.end());
   certificate.mutable_more_specifics()->Add(terms.more_specifics.begin(), terms.more_specifics.end());

@@ -34,7 +34,6 @@ struct CertificateTerms {
   std::optional<double> lat;
   std::optional<double> lon;
   uint32_t mesh_size = 0;
-  Epoch founded = 0;
   uint32_t next_id = 0;
   std::vector<pb::Certificate::Withdrawal> withdrawals{};
   std::vector<std::string> more_specifics{};

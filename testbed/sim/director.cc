@@ -18,6 +18,7 @@ void Director::act(Duration now) {
     cue.begins ? begin(cue.event, now) : end(cue.event);
   }
   submit_pardons();
+  if (world_.options.has_operator && looks_.due(monotonic_time(now))) follow_the_guide();
   if (scenario_.operator_resumes && attendances_.due(monotonic_time(now))) attend();
 }
 
@@ -138,6 +139,15 @@ void Director::submit_pardons() {
              return machine.router() && !machine.is_paused() && machine.router()->submit_pardon(pardon).empty();
            }) > 0;
   });
+}
+
+// One word to one correct router when every host has lost its mark and all are back, and one to each host without NTP.
+void Director::follow_the_guide() {
+  bool may_begin_history = std::ranges::none_of(machines_, &Machine::has_history);
+  for (size_t id = 0; id < machines_.size(); ++id) {
+    const bool would_tell_others = !compromised_.contains(wire::router_id(id));
+    may_begin_history &= !machines_[id].resume_if_due(may_begin_history && would_tell_others);
+  }
 }
 
 // A compromised router can stay away for ever, and keep those behind it away. A mesh that has lost every mark then

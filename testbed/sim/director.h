@@ -29,6 +29,7 @@ class Director {
   void surge(const scenario::Event& event, double factor);
   void pardon(RouterId router, Duration now);
   void submit_pardons();
+  void follow_the_guide();
   void attend();
   bool waits_only_for_attackers(RouterId router) const;
   Machine& machine(RouterId router) const { return machines_[number(router)]; }
@@ -42,6 +43,7 @@ class Director {
   std::vector<pb::Signed> pardons_;  // that no router has taken yet
   std::vector<scenario::FaultRow> faults_;
   Ticker attendances_{1s};
+  Ticker looks_{50ms};
 };
 
 }  // namespace tallymesh::sim

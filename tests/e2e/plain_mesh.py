@@ -34,6 +34,13 @@ def ask(path, command, **arguments):
         os.close(folder)
 
 
+def resume_if_all_wait(sockets):
+    """The operator's word to the first router, if all have met and none has a history: the mesh is new, or every host has rebooted."""
+    statuses = (ask(path, "status") for path in sockets)
+    if all(one.get("needs_resume_for_history") and not one["waits_for"] for one in statuses):
+        assert ask(sockets[0], "resume", routers=len(sockets)) == {}
+
+
 class RoutersHost(Host):
     """What is started on it runs by the clocks of its `machine`."""
 
@@ -161,7 +168,10 @@ class Mesh:
     def converge(self):
         for router in self:
             wanted = {"state": "running", "links_up": len(self.description["links"])}
-            eventually(lambda: wanted.items() <= router.status().items(), f"{router.name} to see every link", 60)
+            eventually(lambda: self.resume_if_all_wait() or wanted.items() <= router.status().items(), f"{router.name} to see every link", 60)
+
+    def resume_if_all_wait(self):
+        resume_if_all_wait([router.folder / "control.sock" for router in self])
 
 
 class Stream:

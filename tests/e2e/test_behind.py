@@ -131,7 +131,7 @@ def test_a_router_that_ran_alone_stops_answering_once_a_reload_says_that_the_mes
 
     certify([first], [])
     mesh.install("n")
-    wait_until(lambda: mesh.status("n")["state"] == "running")
+    mesh.await_running("n")
     certify([first, *others], [{"ends": ["p", "q"]}])
     shutil.copytree(mesh.keys / "routers/n", mesh.folder / "n", dirs_exist_ok=True)
     assert ask(mesh.socket("n"), "reload") == {}

@@ -206,7 +206,7 @@ def outages(mesh: KnownMesh) -> Iterator[tuple[str, list[Place]]]:
         mesh.switch_off(name)
         mesh.start(name)
     yield "waiting for resume", places(mesh)
-    tally("resume", *mesh.sockets("a"))
+    mesh.resume("a")
     mesh.catching_up = set()
     yield "resumed", places(mesh)
 

@@ -44,7 +44,7 @@ def reboot_without_ntp(routers: Line, names: str) -> None:
     routers.cut_power(back=names)
 
 
-def test_a_mesh_that_reboots_without_ntp_seals_once_one_host_has_it(line: Line) -> None:  # noqa: F811
+def test_a_mesh_that_reboots_without_ntp_seals_at_each_host_once_it_has_that_or_the_operators_word(line: Line) -> None:  # noqa: F811
     line.bring_up("abc")
     reboot_without_ntp(line, "abc")
     wait_until(lambda: line.status("a")["reachable_routers"] == 3)
@@ -52,13 +52,26 @@ def test_a_mesh_that_reboots_without_ntp_seals_once_one_host_has_it(line: Line) 
     wait_until(lambda: line.status("a")["uptime_s"] > joined + 5)
     assert [line.status(name)["state"] for name in "abc"] == ["catching_up"] * 3
     line.machine("c").set_clock(synchronised=True)
+    line.resume("c")
+    line.await_seals("c")
+    assert [line.status(name)["needs_resume_for_clock"] for name in "abc"] == [True, True, False]
+    assert [line.status(name)["state"] for name in "ab"] == ["catching_up"] * 2
+    line.machine("a").set_clock(synchronised=True)
+    assert "takes your word" in line.resume("b").stdout
     line.await_seals("abc")
+
+
+def test_chrony_without_rtcsync_bears_out_the_time(line: Line) -> None:  # noqa: F811
+    for name in "abc":
+        line.machine(name).set_clock(synchronised=True, writes_rtc=False)
+    line.bring_up("abc")
 
 
 def test_a_mesh_that_is_told_to_do_without_ntp_seals_after_a_reboot(line: Line) -> None:  # noqa: F811
     line.certify("abc", require_ntp=False)
     for _ in ("new", "with its stores"):
         reboot_without_ntp(line, "abc")
+        line.await_running("abc")
         line.await_seals("abc")
 
 
@@ -112,4 +125,7 @@ def test_a_host_that_reboots_an_hour_behind_takes_the_time_of_the_mesh(line: Lin
     line.machine("b").set_clock(-HOUR, synchronised=False)
     rebooted = time.time()
     line.start("b")
+    wait_until(lambda: line.status("b")["mesh_time"] > rebooted and line.status("b")["needs_resume_for_clock"])
+    assert line.status("b")["sealed_epoch"] == 0
+    line.machine("b").set_clock(synchronised=True)
     wait_until(lambda: all(line.status(name)["sealed_epoch"] > rebooted for name in "abc"))

@@ -138,5 +138,5 @@ def test_a_router_with_an_empty_disk_and_too_few_neighbours_convicts_once_it_is_
     mesh.start("b")
     wait_until(lambda: mesh.status("b")["waits_for"] == ["y"] and mesh.status("b")["reachable_routers"] == 5)
     assert mesh.status("b")["state"] == "catching_up" and "convicted:y" not in mesh.blamed("b")
-    tally("resume", *mesh.sockets("b"))
+    mesh.resume("b")
     mesh.await_blame("convicted:y")

@@ -227,7 +227,7 @@ def test_a_neighbour_that_was_off_brings_back_no_drain_that_was_undone_meanwhile
     for name in "cb":
         line.start(name)
     wait_until(lambda: line.status("b")["waits_for"] == ["a"])
-    tally("resume", *line.sockets("b"))
+    line.resume("b")
     wait_until(lambda: line.status("b")["state"] == "running")
     tally("drain", "--undo", *line.sockets("b"))
     line.install("b")

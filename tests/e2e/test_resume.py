@@ -11,6 +11,7 @@ from typing import Any
 import pytest
 from labs import BIN, tally, wait_until
 from small_mesh import SmallMesh, forge
+from test_behind import start_with_metrics
 
 
 class Line(SmallMesh):
@@ -43,6 +44,7 @@ class Line(SmallMesh):
         self.certify(names)
         for name in names:
             self.install(name)
+        self.await_running(names)
         self.await_seals(names)
 
     def cut_power(self, back: str, disks: str = "kept") -> None:
@@ -58,7 +60,7 @@ class Line(SmallMesh):
         wait_until(lambda: all(self.status(name)["sealed_epoch"] > 0 for name in names))
 
     def await_waiting(self, names: str, missing: str) -> dict[str, Any]:
-        """Until they have been joined for longer than a closed island takes to begin."""
+        """Until they have been joined for longer than it takes a router with a history to vouch."""
         first = names[0]
         wait_until(lambda: self.status(first)["reachable_routers"] == len(names))
         joined = self.status(first)["uptime_s"]
@@ -91,7 +93,7 @@ def test_three_routers_of_a_mesh_that_has_shrunk_to_four_seal_once_they_are_resu
     line.bring_up("abcd")
     line.cut_power(back="abc")
     line.await_waiting("abc", missing="d")
-    assert "c waits for d." in tally("resume", *line.sockets("c")).stdout
+    assert "c waits for d." in line.resume("c").stdout
     line.await_seals("abc")
     assert "nothing to resume" in tally("resume", *line.sockets("a")).stdout
 
@@ -100,7 +102,7 @@ def test_one_word_to_one_router_resumes_a_new_mesh_of_which_one_is_not_installed
     line.certify("abcd")
     for name in "abc":
         line.install(name)
-    assert "a waits for d." in tally("resume", *line.sockets("a")).stdout
+    assert "a waits for d." in line.resume("a").stdout
     line.await_seals("abc")
 
 
@@ -111,9 +113,9 @@ def test_four_routers_with_four_more_planned_are_resumed_only_despite_the_partit
     tally("keygen", "--replace", "a", "--out", line.keys)
     line.cut_power(back="abcd")
     line.await_waiting("abcd", missing="e")
-    refusal = tally("resume", *line.sockets("a"), check=False)
+    refusal = line.resume("a", check=False)
     assert refusal.returncode == 2
-    assert "only 4 of about 8 routers" in refusal.stderr
+    assert "only 4 of 8 routers" in refusal.stderr
     assert "name one router" in tally("resume", *line.sockets("a", "b"), check=False).stderr
     assert line.status("a")["state"] == "catching_up"
     tally("resume", "a", "--despite-partition", *line.sockets("a", "b"))
@@ -150,9 +152,9 @@ def test_the_check_warns_of_a_mark_that_is_not_in_memory(line: Line) -> None:
 
 @pytest.mark.parametrize(
     "sizes, back, refusal",
-    [([7, 5], "abc", ""), ([5, 7], "abc", "only 3 of about 7"), ([7, 5, 7], "abc", "only 3 of about 7")],
+    [([7, 5], "abc", "--size-from"), ([5, 7], "abc", "only 3 of about 7"), ([7, 5, 7], "abc", "only 3 of about 7")],
 )
-def test_a_plain_resume_goes_by_the_last_size_that_the_routers_saw_before_a_power_cut(
+def test_without_the_mesh_file_the_last_size_that_routers_saw_can_only_refuse(
     line: Line, sizes: list[int], back: str, refusal: str
 ) -> None:
     line.bring_up("abcdefg"[: sizes[0]])
@@ -168,4 +170,35 @@ def test_a_plain_resume_goes_by_the_last_size_that_the_routers_saw_before_a_powe
     line.cut_power(back)
     wait_until(lambda: line.status("a")["reachable_routers"] == len(back))
     answer = tally("resume", *line.sockets("a"), check=False)
-    assert answer.returncode == (2 if refusal else 0) and refusal in answer.stderr
+    assert answer.returncode == 2 and refusal in answer.stderr
+    assert line.resume("a", check=False).returncode == (0 if sizes[-1] == 5 else 2)
+
+
+def test_a_new_mesh_that_is_all_there_asks_for_a_plain_word_and_seals_nothing_without_it(line: Line) -> None:
+    line.certify("abc")
+    for name in "abc":
+        line.install(name)
+    line.kill("c")
+    scrape = start_with_metrics(line, "c")
+    wait_until(lambda: "run `tally resume`" in (line.folder / "c/events.jsonl").read_text())
+    assert 'tallymesh_needs_resume{reason="history"} 1' in scrape()
+    assert "The mesh's time is 2" in tally("resume", "--dry-run", *line.sockets("a")).stdout
+    assert [line.status(name)["state"] for name in "abc"] == ["catching_up"] * 3
+    assert "the 3 routers that a reaches are the whole mesh" in tally("resume", *line.sockets("a")).stdout
+    line.await_seals("abc")
+    assert 'tallymesh_needs_resume{reason="history"} 0' in scrape()
+
+
+def test_routers_with_the_files_of_an_earlier_mesh_are_refused_by_the_latest_mesh_file(
+    line: Line, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.chdir(line.folder)
+    line.certify("abc")
+    for name in "abc":
+        line.install(name)
+    line.certify("abcdefg")
+    refusal = tally("resume", *line.sockets("a"), check=False)
+    assert refusal.returncode == 2 and "only 3 of 7 routers" in refusal.stderr
+    line.certify("defg")
+    assert "does not list a" in line.resume("a", check=False).stderr
+    assert line.status("a")["state"] == "catching_up"

@@ -46,6 +46,7 @@ class OldMesh(SmallMesh):
             shutil.copytree(self.keys / "routers", self.folder, dirs_exist_ok=True)
         for name in NAMES:
             self.start(name)
+        self.await_running(NAMES)  # the archives hold no marks, as if every host had rebooted
         wanted = {"state": "running", "links_up": LINKS}
         wait_until(lambda: all(wanted.items() <= self.status(name).items() for name in NAMES))
 

@@ -3,7 +3,6 @@
 import json
 
 import pytest
-from known_bug import known_bug
 from labs import tally, wait_until
 from small_mesh import NAMES, SmallMesh, mesh  # noqa: F401
 from test_behind import start_with_metrics
@@ -44,7 +43,7 @@ def test_resume_says_that_it_helps_one_router_only_while_a_higher_f_is_away(mesh
     for name in "abcdxy":
         mesh.start(name)
     wait_until(lambda: mesh.status("a")["reachable_routers"] == 6)
-    answer = tally("resume", *mesh.sockets("a")).stdout
+    answer = mesh.resume("a").stdout
     assert mesh.status("b")["state"] == "catching_up"
     assert "tells the routers" not in answer
     assert "each router that waits needs its own `tally resume`" in answer
@@ -56,17 +55,14 @@ def test_two_routers_of_a_mesh_that_has_grown_to_five_are_resumed_only_despite_t
     for name in "ab":
         line.install(name)
     wait_until(lambda: line.status("a")["reachable_routers"] == 2)
-    answer = tally("resume", *line.sockets("a"), check=False)
-    with known_bug("stale-mesh-size"):
-        assert answer.returncode == 2
+    assert tally("resume", *line.sockets("a"), check=False).returncode == 2
+    assert "only 2 of 5 routers" in line.resume("a", check=False).stderr
 
 
-def test_three_routers_of_a_mesh_that_has_shrunk_to_four_need_only_a_plain_resume(line: Line) -> None:
+def test_three_routers_of_a_mesh_that_has_shrunk_to_four_are_resumed_by_its_mesh_file(line: Line) -> None:
     line.certify("abcdef")
     line.certify("abcd")
     for name in "abc":
         line.install(name)
     wait_until(lambda: line.status("a")["reachable_routers"] == 3)
-    answer = tally("resume", *line.sockets("a"), check=False)
-    with known_bug("stale-mesh-size"):
-        assert answer.returncode == 0
+    assert line.resume("a", check=False).returncode == 0

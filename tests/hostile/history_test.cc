@@ -12,12 +12,14 @@ using testing::IsEmpty;
 // Five idle routers in a line, a to e.
 class IdleLine {
  public:
-  IdleLine(int duration_s, const std::string& events, const std::string& protocol = "", const std::string& more = "")
+  IdleLine(int duration_s, const std::string& events, const std::string& protocol = "", const std::string& more = "",
+           const sim::Options& options = {})
       : run(Sketch()
                 .line({"a", "b", "c", "d", "e"})
                 .scenario(
                     1, fmt::format("duration_s: {}\nprotocol: {{{}}}\ntraffic: {{pps_per_router: 0}}\nevents: [{}]\n{}",
-                                   duration_s, protocol, events, more))) {}
+                                   duration_s, protocol, events, more)),
+            options) {}
 
   pb::Status status(std::string_view router) { return run.router(router)->status(Router::Detail::kBrief); }
   // Of each router in turn, whether it is running and has sealed since its start.
@@ -117,7 +119,7 @@ TEST(ASiteWhoseHostsRebootBehindACut, IsResumedOnlyAtTheOperatorsRisk) {
   EXPECT_EQ(line.sealing("ab"), "ab");
 }
 
-TEST(AMeshAfterAPowerCut, SealsWithoutTheOperatorOnceEveryRouterIsBack) {
+TEST(AMeshAfterAPowerCut, SealsAtTheOperatorsWordOnceEveryRouterIsBack) {
   IdleLine line(
       30, "{at_s: 3, crash: [a, b, c, d], for_s: 1, reboot: true}, {at_s: 3, crash: [e], for_s: 12, reboot: true}");
   line.run.run_until(17s);
@@ -126,6 +128,22 @@ TEST(AMeshAfterAPowerCut, SealsWithoutTheOperatorOnceEveryRouterIsBack) {
   line.run.run_until(24s);
   EXPECT_EQ(line.sealing("abcde"), "abcde");
   EXPECT_THAT(line.alarms_at_the_end("a"), IsEmpty());
+}
+
+class AMeshThatIsAllBackAfterAPowerCut : public testing::TestWithParam<std::string> {};
+INSTANTIATE_TEST_SUITE_P(Disks, AMeshThatIsAllBackAfterAPowerCut, testing::Values("kept", "old", "empty"));
+
+TEST_P(AMeshThatIsAllBackAfterAPowerCut, AsksForTheOperatorsWordAndSealsNothingWithoutIt) {
+  IdleLine line(100, "{at_s: 3, crash: [a, b, c, d, e], for_s: 1, reboot: true, disk: " + GetParam() + "}", "", "",
+                {.has_operator = false});
+  line.run.run_until(60s);
+  EXPECT_EQ(line.sealing("abcde"), "");
+  for (const char* router : {"a", "e"}) EXPECT_TRUE(line.status(router).needs_resume_for_history()) << router;
+  EXPECT_EQ(line.run.router("b")->resume(false), "");
+  line.run.run_until(90s);
+  EXPECT_EQ(line.sealing("abcde"), "abcde");
+  for (const char* router : {"a", "e"}) EXPECT_FALSE(line.status(router).needs_resume_for_history()) << router;
+  EXPECT_THAT(line.alarms_at_the_end("e"), ElementsAre(HasSubstr("run `tally resume` on one router")));
 }
 
 // With empty disks that is a new mesh, of which e is never started.
@@ -138,7 +156,8 @@ TEST_P(AMeshOfWhichOneRouterStaysOff, NamesItAndSealsOnlyAfterTheOperatorsWordTo
   line.run.run_until(30s);
   EXPECT_EQ(line.sealing("abcd"), "");
   EXPECT_THAT(line.status("a").waits_for(), ElementsAre("e"));
-  EXPECT_EQ(line.run.router("b")->resume(false), "");
+  EXPECT_THAT(line.run.router("b")->resume(false), HasSubstr("--size-from"));
+  EXPECT_EQ(line.run.router("b")->resume(false, 5), "");
   line.run.run_until(36s);
   EXPECT_EQ(line.sealing("abcd"), "abcd");
   EXPECT_THAT(line.status("a").waits_for(), IsEmpty());
@@ -201,7 +220,7 @@ TEST(TheOperatorsWord, DoesNotOutlastTheNextPowerCut) {
   IdleLine line(30, R"({at_s: 3, crash: [e]}, {at_s: 3, crash: [a, b, c, d], for_s: 1, reboot: true},
                        {at_s: 15, crash: [a, b, c, d], for_s: 1, reboot: true})");
   line.run.run_until(8s);
-  ASSERT_EQ(line.run.router("b")->resume(false), "");
+  ASSERT_EQ(line.run.router("b")->resume(false, 5), "");
   line.run.run_until(14s);
   ASSERT_EQ(line.sealing("abcd"), "abcd");
   line.run.run_until(30s);
@@ -212,35 +231,45 @@ constexpr const char* kPowerCutWithStoppedClocks =
     "{at_s: 3, clock_step: {routers: [a, b, c, d, e], by_ms: 60000}}, "
     "{at_s: 3, crash: [a, b, c, d, e], for_s: 1, reboot: true}";
 
-TEST(AMeshWithNoSynchronisedClock, WaitsAfterAPowerCutAndSaysWhatToDo) {
-  IdleLine line(30, kPowerCutWithStoppedClocks);
+TEST(AMeshWithNoSynchronisedClock, WaitsAfterAPowerCutForAWordToEachRouterAndSaysSo) {
+  IdleLine line(80, kPowerCutWithStoppedClocks);
   line.run.run_until(20s);
   EXPECT_EQ(line.sealing("abcde"), "");
   EXPECT_EQ(line.run.router("c")->resume(false), "");
-  line.run.run_until(26s);
+  line.run.run_until(50s);
+  EXPECT_EQ(line.sealing("abcde"), "c");
+  EXPECT_TRUE(line.status("a").needs_resume_for_clock());
+  for (const char* router : {"a", "b", "d", "e"}) EXPECT_EQ(line.run.router(router)->resume(false), "");
+  line.run.run_until(80s);
   EXPECT_EQ(line.sealing("abcde"), "abcde");
-  EXPECT_THAT(line.alarms_at_the_end("a"), ElementsAre(HasSubstr("`require_ntp: false`")));
+  EXPECT_THAT(line.alarms_at_the_end("a"), ElementsAre(HasSubstr("on one router"), HasSubstr("`require_ntp: false`")));
 }
 
-TEST(AMeshWithNoSynchronisedClock, BeginsByItselfIfTheOperatorHasWaivedThat) {
+TEST(AMeshWithNoSynchronisedClock, NeedsOnlyOneWordIfTheOperatorHasWaivedThat) {
   IdleLine line(15, kPowerCutWithStoppedClocks, "require_ntp: false");
   line.run.run_until(15s);
   EXPECT_EQ(line.sealing("abcde"), "abcde");
 }
 
-TEST(AMeshThatWaitsForARouter, StillConvictsAndLeavesAnAttacker) {
+// The parameter is what else happens at the power cut.
+class AMeshThatWaitsForTheOperator : public testing::TestWithParam<std::string> {};
+INSTANTIATE_TEST_SUITE_P(Causes, AMeshThatWaitsForTheOperator,
+                         testing::Values(R"(crash: ["off"])", R"(crash: ["off"], for_s: 1, reboot: true)",
+                                         "clock_step: {routers: [a, p1, q1, y, p2, q2], by_ms: 60000}"));
+
+TEST_P(AMeshThatWaitsForTheOperator, StillConvictsAndLeavesAnAttacker) {
   Sketch map;
   map.line({"a", "p1", "q1", "y", "off"}).line({"a", "p2", "q2", "y"}, "cost: 11, delay_ms: 5");
   map.line({"p2", "p1", "q2"}, "cost: 30, delay_ms: 5");
-  const Outcome outcome(sim::Simulation(map.scenario(1, R"(
+  const scenario::Scenario scenario = map.scenario(1, R"(
 duration_s: 35
 protocol: {k: 1, max_compromised: 1}
 traffic: {pps_per_router: 0, streams: [{name: acme, from: a, to: y, pps: 200}]}
 events:
-  - {at_s: 1, crash: ["off"]}
+  - {at_s: 1, )" + GetParam() + R"(}
   - {at_s: 1, crash: [a, p1, q1, y, p2, q2], for_s: 1, reboot: true}
-  - {at_s: 10, attack: {routers: [p1], action: drop, rate: 0.02, customer: acme, cover: lie}})"))
-                            .finish());
+  - {at_s: 10, attack: {routers: [p1], action: drop, rate: 0.02, customer: acme, cover: lie}})");
+  const Outcome outcome(sim::Simulation(scenario, {.has_operator = false}).finish());
   EXPECT_THAT(outcome.blame(), testing::Contains("convicted:p1"));
   EXPECT_EQ(outcome.loss_since(25), 0);
   const auto is_after_the_cut = [&](const auto& row) { return second_of(outcome, row.t) > 1.5; };
@@ -276,8 +305,9 @@ TEST_P(TwoRoutersOfAMeshThatHasChanged, SealAfterAPowerCutOnlyOnceTheyAreResumed
     EXPECT_EQ(row.nodes[node].router->status(Router::Detail::kBrief).sealed_epoch(), 0);
     EXPECT_THAT(row.nodes[node].alarms, ElementsAre(HasSubstr("it cannot reach c,")));
   }
-  const bool are_most = GetParam().first < 4;  // by the size that they know
-  EXPECT_EQ(row.nodes[0].router->resume(false).empty(), are_most);
+  EXPECT_NE(row.nodes[0].router->resume(false), "") << "the size that they know may be old";
+  const uint32_t listed = GetParam().second;
+  EXPECT_EQ(row.nodes[0].router->resume(false, listed).empty(), listed < 4);
   row.nodes[0].router->resume(true);
   row.run(6s);
   for (const size_t node : {0, 1}) EXPECT_GT(row.nodes[node].router->status(Router::Detail::kBrief).sealed_epoch(), 0);
@@ -286,15 +316,18 @@ TEST_P(TwoRoutersOfAMeshThatHasChanged, SealAfterAPowerCutOnlyOnceTheyAreResumed
 // As if c showed its certificate from before it was linked to four more.
 TEST(ASiteThatOnlyItsGatewaysOldCertificateCloses, BeginsNoHistory) {
   Row row;
+  row.has_operator = false;
   for (Row::Node& node : row.nodes) node.amend = [](CertificateTerms& terms) { terms.mesh_size = 7; };
   reboot_with_disks(row);
   EXPECT_EQ(state_of(row, 0), "catching_up");
-  EXPECT_THAT(row.nodes[0].alarms, ElementsAre(HasSubstr("join it to 3 of about 7 routers")));
+  EXPECT_THAT(row.nodes[0].alarms, ElementsAre(HasSubstr("tally resume")));
+  EXPECT_THAT(row.nodes[0].router->resume(false), HasSubstr("only 3 of about 7 routers"));
 }
 
-// The mesh has grown to five at c, which comes back with its files from before.
+// The mesh has grown at c, which comes back with its files from before.
 TEST(ASiteThatWasOnceTheWholeMeshAndHasItsFilesOfThen, BeginsNoHistory) {
   Row row;
+  row.has_operator = false;
   for (Row::Node& node : row.nodes) node.amend = [](CertificateTerms& terms) { terms.mesh_size = 3; };
   const auto before = row.nodes[2].amend;
   row.nodes[2].amend = [](CertificateTerms& terms) {
@@ -306,7 +339,8 @@ TEST(ASiteThatWasOnceTheWholeMeshAndHasItsFilesOfThen, BeginsNoHistory) {
   ASSERT_EQ(state_of(row, 0), "catching_up");
   row.nodes[2].amend = before;
   reboot_with_disks(row);
-  known_bug("stale-mesh-size", [&] { EXPECT_EQ(state_of(row, 0), "catching_up"); });
+  EXPECT_EQ(state_of(row, 0), "catching_up");
+  EXPECT_THAT(row.nodes[0].router->resume(false, 7), HasSubstr("only 3 of 7 routers"));
 }
 
 TEST(TwoRoutersThatAreResumedFromSnapshots, DoNotVouchForEachOther) {
@@ -331,7 +365,7 @@ class LoweringFWhileARouterIsMissing : public testing::Test {
     row.nodes[2].is_paused = true;
     for (const uint16_t id : {0, 1}) restart(id, 2, false);
     row.run(1s);
-    row.nodes[0].router->resume(false);
+    row.nodes[0].router->resume(false, 3);
     restart(0, 1, true);
     restart(1, 1, true);
     row.run(25s);

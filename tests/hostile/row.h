@@ -7,6 +7,7 @@
 
 #include "operator/authority.h"
 #include "router/router.h"
+#include "scenario/resuming.h"
 
 namespace tallymesh {
 
@@ -82,8 +83,7 @@ class Row {
     CertificateTerms terms{.id = RouterId{id},
                            .name = std::string(1, 'a' + id),
                            .keys = crypto::SecretKey(seed).public_keys(),
-                           .prefixes = {"10.0." + std::to_string(id) + ".0/24"},
-                           .founded = founded};
+                           .prefixes = {"10.0." + std::to_string(id) + ".0/24"}};
     for (const int other : {id - 1, id + 1}) {
       if (other >= 0 && other < 3)
         terms.links.push_back({static_cast<RouterId>(other), std::string(1, 'a' + other), 1});
@@ -105,6 +105,7 @@ class Row {
                                                      0,    1, 10, 0,  2, 1, 0, 9, 0,  9,  0, 8, 0,  0};
     for (const Instant end = now_ + time; now_ < end;) {
       now_ += kPollPeriod;
+      if (has_operator) resume_if_all_wait();
       if (has_traffic)
         nodes[0].give([now = now_ - nodes[0].unseen](Router& router) { router.on_packet(now, kPacket); });
       for (Node& node : nodes) {
@@ -127,10 +128,15 @@ class Row {
 
   std::array<Node, 3> nodes;
   bool has_traffic = true;
-  Epoch founded = 0;  // for the next boots
+  bool has_operator = true;  // who runs `tally resume` once all three have started without a history
   std::function<bool(RouterId to, Bytes datagram)> is_lost;
 
  private:
+  void resume_if_all_wait() {
+    if (std::ranges::all_of(nodes, [](Node& node) { return !node.is_paused && node.router->needs_resume(); }))
+      nodes[0].give([](Router& router) { scenario::resume_if_due(router, 3, 0, /*may_begin_history=*/true); });
+  }
+
   Instant now_{1h};
   std::deque<std::pair<RouterId, Buffer>> wire_;
 };

@@ -60,20 +60,26 @@ TEST(AMeshThatGoesBackBeforeItsFirstProofAndKeepsOneDisk, SealsNoEpochAgain) {
 }
 
 // How often the routers, all together, sealed the epoch that they sealed most often.
-size_t most_seals_when_no_disk_is_kept(bool requires_ntp) {
+size_t most_seals_when_no_disk_is_kept(bool requires_ntp, bool has_operator = true) {
   scenario::Scenario scenario = triangle_with_a_tail(50, R"(
     {at_s: 25, clock_step: {routers: [a, b, c, tail], by_ms: -20000}},
     {at_s: 25, crash: [a, b, c, tail], for_s: 1, disk: empty})");
   scenario.protocol.requires_ntp = requires_ntp;
   std::map<Epoch, size_t> seals;
-  for (const auto& [t, event] : play(scenario, kAgreement).events("epoch")) ++seals[event.epoch()];
+  const Outcome outcome =
+      has_operator ? play(scenario, kAgreement) : Outcome(sim::Simulation(scenario, {.has_operator = false}).finish());
+  for (const auto& [t, event] : outcome.events("epoch")) ++seals[event.epoch()];
   return std::ranges::max_element(seals, {}, [](const auto& sealed) { return sealed.second; })->second;
 }
 
 TEST(AMeshThatGoesBackAndKeepsNoDisk, SealsNoEpochAgain) { EXPECT_LE(most_seals_when_no_disk_is_kept(true), 4); }
 
-// It sees just what a new mesh would.
 TEST(AMeshThatGoesBackAndKeepsNoDisk, SealsNoEpochAgainThoughItDoesWithoutNtp) {
+  EXPECT_LE(most_seals_when_no_disk_is_kept(false, /*has_operator=*/false), 4);
+}
+
+// It sees just what a new mesh would.
+TEST(AMeshThatGoesBackAndKeepsNoDisk, SealsNoEpochAgainThoughTheOperatorResumesItByThatTime) {
   const size_t seals = most_seals_when_no_disk_is_kept(false);
   known_bug("empty-disk-seals-twice", [&] { EXPECT_LE(seals, 4); });
 }

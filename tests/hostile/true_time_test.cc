@@ -33,6 +33,9 @@ class NineClocks {
   std::string on_time() {
     return routers_that([&](const auto& one) { return std::abs(one.mesh_time() - start_ - seconds(run.now())) < 1; });
   }
+  void resume(std::string_view routers) {
+    for (const char router : routers) EXPECT_EQ(run.router(std::string(1, router))->resume(false), "") << router;
+  }
   // Ends the run.
   std::string routers_that_said(std::string_view words) {
     std::string all;
@@ -165,7 +168,12 @@ TEST_P(AMeshThatStepsToItsHostsTime, TakesBackRoutersThatRestartWithOrWithoutThe
                             .finish());
   EXPECT_EQ(loss_between(outcome, 54, 74), 0);
   EXPECT_EQ(outcome.loss_since(77), 0);
-  for (const auto& [t, event] : outcome.events("alarm")) EXPECT_LT(second_of(outcome, t), 50) << event.detail();
+  for (const auto& [router, events] : outcome.records().events) {
+    for (const auto& [t, event] : events) {
+      const bool is_due = router == "d" && event.detail().find("of this host bears out") != std::string::npos;
+      EXPECT_TRUE(event.event() != "alarm" || second_of(outcome, t) < 50 || is_due) << router << ": " << event.detail();
+    }
+  }
 }
 
 INSTANTIATE_TEST_SUITE_P(BySeconds, AMeshThatStepsToItsHostsTime, testing::Values(-900'000'000, -4, 4, 3600));
@@ -181,6 +189,27 @@ TEST(HostsWhoseTimeServersDiffer, MoveTheMeshOnceTheyHaveComeToAgree) {
       {NineClocks::shift("pab", 10, 10), NineClocks::shift("qcd", 10, 30), NineClocks::shift("qc", 50, -20)},
       {.has_wrong_time_servers = true});
   EXPECT_EQ(mesh.routers_that_said("to its host's"), "abcpq");
+}
+
+// Each step doubles the rest before the next.
+TEST(HostsWhoseTimeServersKeepJumping, AreFollowedAsSoonAsTheirAlarmSaysAndNoSooner) {
+  std::vector<std::string> events;
+  for (const int at : {10, 45, 85, 145, 245}) events.push_back(NineClocks::shift(kCoreAndEdges, at, 100));
+  NineClocks mesh(events, {.has_wrong_time_servers = true}, 480);
+  std::vector<double> waits;
+  double alarmed_at = 0;
+  int promised_s = 0;
+  const scenario::Records records = mesh.run.finish();
+  for (const auto& [t, event] : records.events.at("a")) {
+    if (const size_t words = event.detail().find("It asks the mesh to step "); words != std::string::npos) {
+      alarmed_at = t;
+      promised_s = std::atoi(event.detail().c_str() + event.detail().find_first_of("0123456789,", words));
+    } else if (event.detail().find(kStepped) != std::string::npos) {
+      EXPECT_THAT(waits.emplace_back(t - alarmed_at) - promised_s, testing::AllOf(testing::Gt(0), testing::Lt(60)));
+    }
+  }
+  ASSERT_EQ(waits.size(), 5);
+  EXPECT_GT(waits.back(), 60);
 }
 
 TEST(ACoreThatRebootsWithAWrongTimeServer, DoesNotMoveItsEdges) {
@@ -212,10 +241,10 @@ TEST(AMeshWhoseTimeIsAGuess, SealsNothingUntilItIsResumed) {
   NineClocks mesh({NineClocks::reboot("pqrbcdez", 10, 30, 200, 3), "{at_s: 10, partition: [a], for_s: 6}"});
   mesh.run.run_until(45s);
   EXPECT_EQ(mesh.routers_that(is_sealing), "");
-  EXPECT_EQ(mesh.run.router("q")->resume(false), "");
+  mesh.resume(kCoreAndEdges);
   mesh.run.run_until(55s);
   EXPECT_EQ(mesh.routers_that(is_sealing), kCoreAndEdges);
-  EXPECT_EQ(mesh.routers_that_said("no synchronised clock bears out"), "abcdepqrz");
+  EXPECT_EQ(mesh.routers_that_said("no synchronised clock of this host bears out"), "abcdepqrz");
 }
 
 // Most have lost the disks that would refute it.
@@ -226,7 +255,7 @@ TEST(AMeshWhoseTimeIsAGuess, SealsNothingIfThatIsBehindEither) {
                    "{at_s: 10, partition: [a], for_s: 6}", "{at_s: 30, crash: [z], for_s: 1}"});
   mesh.run.run_until(45s);
   EXPECT_EQ(mesh.routers_that(is_sealing), "");
-  EXPECT_EQ(mesh.run.router("q")->resume(false), "");
+  mesh.resume(kCoreAndEdges);
   mesh.run.run_until(55s);
   EXPECT_EQ(mesh.routers_that(is_sealing), kCoreAndEdges);
 }
@@ -279,26 +308,25 @@ class AMeshWhoseDisksRefuteItsClocks : public testing::Test {
 TEST_F(AMeshWhoseDisksRefuteItsClocks, SealsNoFutureEpochOnTheWordOfFRouters) {
   NineClocks& mesh = a_minute_with("ap", "ap");
   EXPECT_EQ(those_that_sealed_ahead(), "pa");
-  ASSERT_EQ(mesh.run.router("q")->resume(false), "");  // the third that vouches for it
+  mesh.resume("q");
   mesh.run.run_until(70s);
-  EXPECT_EQ(mesh.routers_that(is_sealing), kCoreAndEdges);
+  EXPECT_EQ(mesh.routers_that(is_sealing), "pqa") << "nor on that of more";
 }
 
 TEST_F(AMeshWhoseDisksRefuteItsClocks, SealsNoFutureEpochOnTheWordOfOneWhoseTimeFHostsShare) {
   a_minute_with("abp", "a");
-  EXPECT_EQ(those_that_sealed_ahead().find_first_not_of("abp"), std::string::npos) << those_that_sealed_ahead();
-  known_bug("liar-moves-refuted-clocks", [&] { EXPECT_EQ(those_that_sealed_ahead(), "a"); });
+  EXPECT_EQ(those_that_sealed_ahead(), "a");
 }
 
 TEST_F(AMeshWhoseDisksRefuteItsClocks, NorDoesItOnceThoseHostsHaveRestarted) {
   NineClocks& mesh = a_minute_with("abp", "a", "{at_s: 40, crash: [b, p], for_s: 1}");
   mesh.run.run_until(80s);
-  EXPECT_EQ(those_that_sealed_ahead().find_first_not_of("abp"), std::string::npos) << those_that_sealed_ahead();
+  EXPECT_EQ(those_that_sealed_ahead(), "a");
 }
 
-TEST_F(AMeshWhoseDisksRefuteItsClocks, SealsOnTheWordOfOneWhoseTimeMostHostsShare) {
+TEST_F(AMeshWhoseDisksRefuteItsClocks, SealsNoFutureEpochOnTheWordOfOneWhoseTimeMostHostsShare) {
   a_minute_with("abcpq", "a");
-  EXPECT_EQ(those_that_sealed_ahead(), kCoreAndEdges);
+  EXPECT_EQ(those_that_sealed_ahead(), "a");
 }
 
 // The mesh was once resumed a day ahead. After a power cut, a claims a time among those seals, and then the one
@@ -308,7 +336,9 @@ TEST(AMeshThatHasSealedInTheFuture, IsNotLuredPastThoseSealsByOneRouter) {
                    NineClocks::reboot("qrbcdez", 260, -3600, 200, 3), NineClocks::shift("ap", 260, 86'400 - 240),
                    "{at_s: 260, crash: [a, p], for_s: 1, disk: empty}", "{at_s: 260, partition: [a, p], for_s: 6}"},
                   {}, 340);
-  for (const Duration at : {20s, 265s, 280s}) {
+  mesh.run.run_until(20s);
+  mesh.resume(kCoreAndEdges);
+  for (const Duration at : {265s, 280s}) {
     mesh.run.run_until(at);
     ASSERT_EQ(mesh.run.router("a")->resume(true), "");
   }

@@ -7,6 +7,7 @@
 #include "core/keeper.h"
 #include "operator/authority.h"
 #include "router/router.h"
+#include "scenario/resuming.h"
 
 namespace tallymesh {
 
@@ -108,6 +109,7 @@ class Yard {
     for (const Instant end = now_ + time; now_ < end;) {
       now_ += kPollPeriod;
       for (auto& [name, node] : nodes_) take_turn(name, node);
+      resume_if_all_wait();
     }
   }
 
@@ -127,6 +129,13 @@ class Yard {
 
  private:
   static RouterId id_of(char name) { return static_cast<RouterId>(name - 'a'); }
+
+  // The operator's word to the last router, once all have started without a history.
+  void resume_if_all_wait() {
+    if (std::ranges::any_of(nodes_, [](const auto& one) { return one.second.has_mark || !one.second.router; })) return;
+    auto& last = nodes_.rbegin()->second.router;
+    if (last) scenario::resume_if_due(*last, nodes_.size(), 0, /*may_begin_history=*/true);
+  }
 
   void take_turn(char name, Node& node) {
     if (!node.router || node.is_paused) return;

@@ -325,8 +325,7 @@ TEST_F(KeygenTest, NamesTheRoutersThatNoLinksJoinToTheRest) {
   EXPECT_THAT(run(absl::StrReplaceAll(kMesh, {{"  - {ends: [b, c]}\n", ""}})).cut_off, ElementsAre("c"));
 }
 
-TEST_F(KeygenTest, CallsAMeshNewOnlyAtFirstOrWhenToldTo) {
-  EXPECT_NEAR(certificate("a").founded(), std::time(nullptr), 3600);
+TEST_F(KeygenTest, RenewsNoCertificateForHavingTheDateThatEarlierReleasesGaveIt) {
   for (const std::string name : {"a", "b", "c"}) {
     pb::Certificate old = certificate(name);
     old.set_founded(1000);
@@ -336,12 +335,6 @@ TEST_F(KeygenTest, CallsAMeshNewOnlyAtFirstOrWhenToldTo) {
   const std::string grown =
       absl::StrReplaceAll(kMesh, {{"links:", "  - {name: d, address: 192.0.2.4}\nlinks:\n  - {ends: [c, d]}"}});
   EXPECT_THAT(run(grown).updated, ElementsAre("c"));
-  EXPECT_EQ(certificate("d").founded(), 1000);
-  EXPECT_EQ(keygen(
-                folder / "mesh.yaml", folder.path(), [](const auto&) {}, true)
-                .updated.size(),
-            4);
-  EXPECT_NEAR(certificate("a").founded(), std::time(nullptr), 3600);
 }
 
 TEST_F(KeygenTest, RenewsTheSizeOfTheMeshInEveryCertificateOnceItIsFarOff) {
@@ -370,7 +363,7 @@ std::string line_of(int size) {
   return routers + links;
 }
 
-// Or a mesh that is all there would wait for the operator after every power cut.
+// Or `tally resume` would need the mesh file even when all routers are there.
 TEST_F(KeygenTest, LeavesEveryRouterASizeOfWhichTheWholeMeshIsOverHalf) {
   for (const int size : {9, 8, 7, 6, 5, 4, 3, 2, 1, 2, 3, 4, 8, 4}) {
     run(line_of(size));
@@ -380,17 +373,15 @@ TEST_F(KeygenTest, LeavesEveryRouterASizeOfWhichTheWholeMeshIsOverHalf) {
   }
 }
 
-// Without a date, empty disks may take the mesh for new for ever.
-TEST_F(KeygenTest, DatesAMeshWhoseCertificatesAreOfAnEarlierVersion) {
+TEST_F(KeygenTest, GivesASizeToAMeshWhoseCertificatesAreOfAnEarlierVersion) {
   for (const std::string name : {"a", "b", "c"}) {
     pb::Certificate old = certificate(name);
-    old.clear_founded();
     old.clear_mesh_size();
     const crypto::SecretKey signer(read_private_key(folder / "operator.key"));
     write_file(home(name) / "router.cert", wire::certify(old, signer).SerializeAsString());
   }
   ASSERT_THAT(run(kMesh).updated, ElementsAre("a", "b", "c"));
-  EXPECT_NE(certificate("a").founded(), 0);
+  EXPECT_EQ(certificate("a").mesh_size(), 3);
 }
 
 }  // namespace

@@ -7,8 +7,8 @@
 namespace tallymesh {
 namespace {
 
-// Before the operator is told. Routers that start together take some seconds to meet. In a closed island, another
-// router may be able to begin the history, and its word has to come round.
+// Before the operator is told. Routers that start together take some seconds to meet. In a closed island, a router
+// with a history is about to vouch, and its word has to come round.
 constexpr Duration kPatienceWithRouters = 20s;
 constexpr Duration kPatienceWhenClosed = 2 * limits::kDelta * 1s;
 
@@ -39,7 +39,7 @@ void History::on_restore() {
   ledger_.on_restore();
   is_resumed_ = owes_resume_ = has_run_ = lacks_only_forgeries_ = false;
   waiting_since_.reset();
-  alarmed_.clear();
+  has_alarmed_ = false;
   on_absence();
 }
 
@@ -89,11 +89,7 @@ void History::poll() {
     ledger_.set_has_history();
     return on_absence();  // as any whole store, it may not vouch yet
   }
-  if (refusals_.may_lack_verdicts()) return;
-  if (!waiting_since_) waiting_since_ = clock_.now();
-  obstacle_ = find_obstacle();
-  if (obstacle_ != Obstacle::kNone) return alarm_if_overdue();
-  if (has_heard_all()) catch_up();
+  if (!refusals_.may_lack_verdicts()) alarm_if_overdue();
 }
 
 // A router that has yet to restart still seals by them, and a neighbour that has restarted refuses its records. A
@@ -127,9 +123,15 @@ void History::alarm_of_refusals() {
 
 // A router that keeps coming and going keeps the island from closing, and must not put off the alarm too.
 void History::alarm_if_overdue() {
-  const Instant due =
-      level_at_ ? *level_at_ + kPatienceWhenClosed : waiting_since_.value_or(clock_.now()) + kPatienceWithRouters;
-  if (clock_.now() >= due && alarmed_.insert(obstacle_).second) journal_.note("alarm", alarm_for(obstacle_));
+  if (!waiting_since_) waiting_since_ = clock_.now();
+  const Instant due = level_at_ ? *level_at_ + kPatienceWhenClosed : *waiting_since_ + kPatienceWithRouters;
+  if (clock_.now() < due || std::exchange(has_alarmed_, true)) return;
+  const std::string why = away_.empty() ? "no router has stayed up, or the mesh is new. Check the time"
+                                        : fmt::format(
+                                              "it cannot reach {}, which may hold some. Bring them back. If "
+                                              "none has stayed up, check the time",
+                                              in_words(away_));
+  journal_.note("alarm", fmt::format("{}: {}, and run `tally resume` on one router", kWaitingState, why));
 }
 
 // The news of a link can overtake the records that crossed it, so the island must stay closed until those are here.
@@ -159,43 +161,6 @@ std::vector<RouterId> History::awaited(const std::function<bool(RouterId)>& is_h
   return routers;
 }
 
-History::Obstacle History::find_obstacle() const {
-  if (!away_.empty()) return Obstacle::kRoutersAway;
-  // One gateway could close a site, by showing its certificate from before the site was linked.
-  if (2 * island_.size() <= self_.certificate.mesh_size) return Obstacle::kTooFew;
-  // Empty disks look alike, whether the mesh is new or they were lost. Only the operator can tell.
-  const int64_t founded = self_.certificate.founded;
-  const bool may_be_new = founded == 0 || std::abs(founded - clock_.epoch()) < limits::kFoundingTime;
-  if (!ledger_.had_history() && !may_be_new) return Obstacle::kEmptyDisk;
-  // If every disk and every clock has gone back, nothing else shows that these seconds have been sealed before.
-  const bool is_on_time = clock_.is_wall_synchronised() && std::chrono::abs(clock_.adjusted()) <= limits::kDelta * 1s;
-  return requires_ntp_ && !is_on_time ? Obstacle::kClock : Obstacle::kNone;
-}
-
-std::string History::alarm_for(Obstacle obstacle) const {
-  switch (obstacle) {
-    case Obstacle::kRoutersAway:
-      return fmt::format("{}: it cannot reach {}, which may hold some. Bring them back, or run `tally resume`",
-                         kWaitingState, in_words(away_));
-    case Obstacle::kTooFew:
-      return fmt::format(
-          "{}: certified links join it to {} of about {} routers. Link it to the rest, or run `tally resume`",
-          kWaitingState, island_.size(), self_.certificate.mesh_size);
-    case Obstacle::kEmptyDisk:
-      return fmt::format(
-          "{}: its disk is empty, and no router has kept the ledger. If the mesh is new, or the ledger is lost for "
-          "good, run `tally resume`",
-          kWaitingState);
-    case Obstacle::kClock:
-    case Obstacle::kNone:
-      break;
-  }
-  return fmt::format(
-      "{}: no router has stayed up, and this host's clock is not synchronised, or not with the mesh's. Check the "
-      "time, and run `tally resume`; hosts without NTP need `require_ntp: false`",
-      kWaitingState);
-}
-
 std::string History::in_words(std::span<const RouterId> routers) const {
   std::string words;
   for (const RouterId router : routers.first(std::min(routers.size(), kMostNamedInAlarm)))
@@ -214,20 +179,32 @@ std::vector<std::string> History::waits_for() const {
   return names;
 }
 
-std::string History::resume(bool despite_partition) {
+// The size in certificates may be that of an earlier mesh, so only the mesh file can show that those away are few.
+std::string History::why_unsure_of_majority(std::optional<size_t> listed) const {
+  const size_t joined = island_.size();
+  const size_t all = listed ? std::max(*listed, joined + away_.size()) : mesh_size();
+  if (2 * joined <= all) {
+    return fmt::format(
+        "it reaches only {} of {}{} routers, and the rest may be running, with verdicts that it lacks; resume a router "
+        "on the larger side",
+        joined, listed ? "" : "about ", all);
+  }
+  if (listed || away_.empty()) return {};
+  return fmt::format(
+      "it reaches {} routers but not {}, and cannot tell whether that is most of the mesh; name the latest mesh file "
+      "with --size-from",
+      joined, in_words(away_));
+}
+
+std::string History::resume(bool despite_partition, std::optional<size_t> listed) {
   size_.poll();
   survey();
-  const size_t joined = island_.size();
-  const size_t all = mesh_size();
-  if (!despite_partition && 2 * joined <= all) {
-    return fmt::format(
-        "it reaches only {} of about {} routers, and the rest may be running, with verdicts that it lacks; resume a "
-        "router on the larger side, or take the risk with --despite-partition",
-        joined, all);
-  }
+  if (const std::string why = why_unsure_of_majority(listed); !why.empty() && !despite_partition)
+    return why + ", or take the risk with --despite-partition";
   is_resumed_ = owes_resume_ = true;
-  journal_.note("resumed", fmt::format("by the operator, with {} of about {} routers{}", joined, all,
-                                       away_.empty() ? "" : ", and without " + in_words(away_)));
+  journal_.note("resumed",
+                fmt::format("by the operator, with {} of {}{} routers{}", island_.size(), listed ? "" : "about ",
+                            listed.value_or(mesh_size()), away_.empty() ? "" : ", and without " + in_words(away_)));
   return {};
 }
 

@@ -1,15 +1,13 @@
 // The one answer to whether a router is up to date: whether it may seal and answer, and vouch for its neighbours.
 //
 // Its ledger has the mesh's history if the store is proven whole, or once it has levelled with a neighbour that
-// vouches. When none does, as after a power cut, any of those that are away may hold what the rest have lost. So the
-// history begins anew only when nobody is left to ask, or on the operator's word. model/history.pml checks this rule.
-// A store that was whole but for disowned records gets its history back once the routers it reaches are rid of them.
+// vouches. When none does, as after a power cut, their disks and certificates may all be old copies, which no router
+// can tell. So a history begins only on the operator's word. model/history.pml checks when that word is safe. A store
+// that was whole but for disowned records gets its history back once the routers it reaches are rid of them.
 //
 // With a history it still does not vouch after an absence (absence.h), and does none of the three while records are
 // refused on their way to it (refusals.h).
 #pragma once
-
-#include <set>
 
 #include "base/pacing.h"
 #include "router/absence.h"
@@ -35,8 +33,6 @@ class History {
         refusals_(self, clock, links, ledger, ledger_sync, flooding, topology),
         size_(self, ledger, topology) {}
 
-  void set_requires_ntp(bool requires_ntp) { requires_ntp_ = requires_ntp; }
-  bool requires_ntp() const { return requires_ntp_; }
   // After the ledger's.
   void load(const std::map<std::string, std::string>& stored);
   // The store was whole until this start erased what is disowned. So no router that is away has anything that it lost.
@@ -58,29 +54,26 @@ class History {
   bool is_known() const {
     return ledger_.has_history() && !refusals_.may_lack_verdicts() && (!is_f_in_doubt_ || has_run_ || is_resumed_);
   }
-  // Nobody is left to ask, and it only waits for their records to arrive.
-  bool is_imminent() const {
-    return !ledger_.has_history() && !refusals_.may_lack_verdicts() && obstacle_ == Obstacle::kNone && level_at_;
-  }
+  // It has no history and reaches every router, whose records are still on their way.
+  bool awaits_last_records() const { return lacks_only_a_voucher() && level_at_ && !has_heard_all(); }
+  // It has no history, and has heard every router, or has waited long for the rest.
+  bool needs_resume() const { return lacks_only_a_voucher() && !owes_resume_ && (has_heard_all() || has_alarmed_); }
   // Of the routers that it waits for, as many as are worth showing.
   std::vector<std::string> waits_for() const;
 
   // `tally resume`: the operator's word that the routers which this one reaches know all that there is to know.
-  // Returns why not, or nothing.
-  std::string resume(bool despite_partition);
+  // `listed` is how many routers the mesh file has, if the operator has that at hand. Returns why not, or nothing.
+  std::string resume(bool despite_partition, std::optional<size_t> listed);
   // Every wait that is due to a store that is not whole must end with this. A restore takes it back.
   bool is_resumed() const { return is_resumed_; }
 
  private:
-  // To beginning a history by itself.
-  enum class Obstacle : uint8_t { kNone, kRoutersAway, kTooFew, kEmptyDisk, kClock };
-
+  bool lacks_only_a_voucher() const { return !ledger_.has_history() && !refusals_.may_lack_verdicts(); }
   std::pair<uint64_t, size_t> revision() const { return {topology_.revision(), ledger_.records().size()}; }
   void survey();
   std::vector<RouterId> awaited(const std::function<bool(RouterId)>& is_here) const;
-  Obstacle find_obstacle() const;
   void alarm_if_overdue();
-  std::string alarm_for(Obstacle obstacle) const;
+  std::string why_unsure_of_majority(std::optional<size_t> listed) const;
   std::string in_words(std::span<const RouterId> routers) const;
   bool is_island_rid_of_forgeries();
   bool is_linked(RouterId router);
@@ -106,7 +99,6 @@ class History {
   MeshSize size_;
   Ticker size_reviews_{200ms};
   std::optional<Instant> refusal_alarm_at_;
-  bool requires_ntp_ = true;
   bool is_resumed_ = false;
   bool lacks_only_forgeries_ = false;
   bool has_run_ = false;      // with its history known, since the start or a restore
@@ -118,9 +110,8 @@ class History {
   std::vector<RouterId> away_;                           // certified links lead to them, but none that is up
   std::optional<Instant> level_at_;      // while the island is closed: when all its records will have crossed it
   std::optional<Instant> unrefused_at_;  // when the news of any refusal in the island will have come
-  Obstacle obstacle_ = Obstacle::kNone;
   std::optional<Instant> waiting_since_;
-  std::set<Obstacle> alarmed_;
+  bool has_alarmed_ = false;
 
   std::vector<RouterId> linked_;          // certified links lead to them
   std::optional<uint64_t> linked_as_of_;  // so many certificates seen

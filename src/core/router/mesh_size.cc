@@ -5,9 +5,9 @@ namespace {
 
 constexpr std::string_view kMeshSizeKey = "aside/mesh-size";
 
-// Each change takes a serial above all in the operator's folder. One from a backup may call the mesh new.
+// Each change takes a serial above all in the operator's folder.
 bool was_issued_later(const wire::Certificate& one, const wire::Certificate& other) {
-  return std::pair(one.founded, one.serial) > std::pair(other.founded, other.serial);
+  return one.serial > other.serial;
 }
 
 }  // namespace

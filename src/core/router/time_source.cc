@@ -20,15 +20,12 @@ constexpr Duration kSpentInAdvance = 2 * limits::kPulsePeriod * 1s;  // by the d
 
 const std::string kShiftKey = std::string(verdict::Ledger::kAsideKeys) + "shift";
 const std::string kUncheckedKey = std::string(verdict::Ledger::kAsideKeys) + "unchecked-clock";
-// Its values.
-constexpr std::string_view kUnchecked = "1";
-constexpr std::string_view kOnlyVouched = "vouched";
 
 }  // namespace
 
 // So that routers which restart with the right time need no step to rejoin. A wrong shift costs just that step.
 void TimeSource::load(const std::map<std::string, std::string>& stored) {
-  if (stored.contains(kUncheckedKey)) noted_doubt_ = stored.at(kUncheckedKey);
+  is_noted_unchecked_ = stored.contains(kUncheckedKey) && !stored.at(kUncheckedKey).empty();
   const auto entry = stored.find(kShiftKey);
   if (entry == stored.end()) return;
   int64_t shift_s = 0;
@@ -40,21 +37,18 @@ void TimeSource::load(const std::map<std::string, std::string>& stored) {
 // A host's clock by which it has sealed since the host booted is as good as before the restart.
 void TimeSource::on_start(const Ranges& spent, bool has_run_on) {
   if (!spent.empty()) first_spent_ = spent[0].from;
-  if (!has_run_on || (!noted_doubt_.empty() && noted_doubt_ != kOnlyVouched)) return;
+  if (!has_run_on || is_noted_unchecked_) return;
   const MeshTime booted = clock_.mesh_of(Instant(0s));
   for (const auto& range : spent) {
     const bool has_begun = MeshTime(static_cast<int64_t>(range.from) * 1s) <= clock_.mesh() + kSpentInAdvance;
     is_checked_ |= has_begun && MeshTime(static_cast<int64_t>(range.to) * 1s) > booted + kSpentInAdvance;
   }
-  rests_on_few_ = is_checked_ && noted_doubt_ == kOnlyVouched;
 }
 
 void TimeSource::poll(bool is_sealing, std::optional<link::Dissent> dissent) {
   flooding_.set_dissent(dissent);
   if (!is_sealing) kept_from_ = std::max(kept_from_, clock_.now() + limits::kDelta * 1s);
-  if (rests_on_few_ &&
-      (clock_.is_confirmed() || (second_looks_.due(clock_.now()) && find_witnesses() == Witnesses::kEnough)))
-    rests_on_few_ = false;
+  is_checked_ |= clock_.is_confirmed();
   set_basis(find_basis(), routing::Flooding::News::kGood);
   const bool has_host_moved = std::chrono::abs(clock_.adjusted() - told_error_) > limits::kFarOff;
   if (clock_.is_contradicted() && has_host_moved && may_speak_up()) {
@@ -68,12 +62,11 @@ void TimeSource::poll(bool is_sealing, std::optional<link::Dissent> dissent) {
 
 // By a host's clock that is behind, old seals seem to have come since its boot. The next start must not trust those.
 void TimeSource::note_if_unchecked(bool is_sealing) {
-  const bool is_borne_out = is_sealing || is_checked_ || Clock::knows(clock_.basis());
-  const bool is_unchecked = !is_borne_out || std::chrono::abs(clock_.adjusted()) > Clock::kTolerance;
-  const std::string_view doubt = is_unchecked ? kUnchecked : rests_on_few_ ? kOnlyVouched : "";
-  if (doubt == noted_doubt_ || !ledger_.may_store_aside()) return;
-  noted_doubt_ = doubt;
-  ledger_.store_at_leisure(kUncheckedKey, noted_doubt_);
+  const bool is_trusted = is_sealing || is_checked_ || Clock::knows(clock_.basis());
+  const bool is_unchecked = !is_trusted || std::chrono::abs(clock_.adjusted()) > Clock::kTolerance;
+  if (is_unchecked == is_noted_unchecked_ || !ledger_.may_store_aside()) return;
+  is_noted_unchecked_ = is_unchecked;
+  ledger_.store_at_leisure(kUncheckedKey, is_unchecked ? "1" : "");
 }
 
 bool TimeSource::may_speak_up() const {
@@ -83,8 +76,7 @@ bool TimeSource::may_speak_up() const {
 Clock::Basis TimeSource::find_basis() const {
   if (clock_.is_confirmed()) return Clock::Basis::kSynchronised;
   if (clock_.is_contradicted()) return may_speak_up() ? Clock::Basis::kContradicted : clock_.basis();
-  if (Clock::knows(clock_.basis()) || clock_.now() >= kept_from_)
-    return rests_on_few_ ? Clock::Basis::kVouched : Clock::Basis::kKept;
+  if (Clock::knows(clock_.basis()) || clock_.now() >= kept_from_) return Clock::Basis::kKept;
   return clock_.epoch() + kTimeRound < first_spent_ ? Clock::Basis::kRefuted : Clock::Basis::kGuessed;
 }
 
@@ -96,10 +88,13 @@ void TimeSource::set_basis(Clock::Basis basis, routing::Flooding::News news) {
 
 void TimeSource::alarm_if_contradicted() {
   if (std::exchange(has_alarmed_, clock_.is_contradicted()) || !has_alarmed_) return;
-  journal_.note("alarm",
-                fmt::format("the mesh's time is {:+.1f} s from this host's synchronised clock. It follows most "
-                            "such hosts within a minute: if this lasts, check the hosts' time servers",
-                            seconds(clock_.adjusted())));
+  const Duration rest = std::max(stepped_ + rest_, clock_.now()) - clock_.now();
+  journal_.note(
+      "alarm", fmt::format("the mesh's time is {:+.1f} s from this host's synchronised clock. It asks the mesh to step "
+                           "{}, which that does within a minute of when most such hosts ask: if this lasts longer, "
+                           "check the hosts' time servers",
+                           seconds(clock_.adjusted()),
+                           rest == 0s ? "at once" : fmt::format("in {:.0f} s, after its recent steps", seconds(rest))));
 }
 
 void TimeSource::count_hosts() {
@@ -150,44 +145,16 @@ std::optional<Shift> TimeSource::take_step() {
   return step_;
 }
 
-// Those that a liar may have talked into their hosts' wrong time count only if they are most of the mesh.
-TimeSource::Witnesses TimeSource::find_witnesses() const {
-  size_t knowing = 0;
-  size_t vouched = 0;
-  for (const RouterId router : routing::joined_to(topology_, self_.id())) {
-    const auto& node = topology_.node(router);
-    // One from before the clocks went back speaks of another time, and stands until its author has outbid it.
-    const bool is_of_this_time = node.signed_in <= clock_.epoch() + limits::kDelta;
-    if (router == self_.id() || !Clock::knows(node.time_basis) || !is_of_this_time) continue;
-    ++knowing;
-    vouched += node.time_basis == Clock::Basis::kVouched;
-  }
-  if (knowing == 0) return Witnesses::kNone;
-  const size_t f = self_.certificate.max_compromised;
-  if (knowing - vouched > f) return Witnesses::kEnough;
-  const size_t all = routing::certified_from(topology_, self_.id()).size();
-  return knowing + 1 == all || (knowing > f && 2 * knowing > all) ? Witnesses::kEnough : Witnesses::kFew;
-}
-
-bool TimeSource::finds_support() {
-  // One is enough to bear out the host's own clock. A time that it has taken from others may be that of f liars.
-  const auto are_enough = [&] {
-    const Witnesses witnesses = find_witnesses();
-    rests_on_few_ = witnesses == Witnesses::kFew && !is_hearsay_;
-    return rests_on_few_ || witnesses == Witnesses::kEnough;
-  };
-  if (is_checked_ || Clock::knows(clock_.basis()) || (searches_.due(clock_.now()) && are_enough())) {
-    support_overdue_.reset();
-    return true;
-  }
-  if (!support_overdue_) support_overdue_ = clock_.now() + kTimeRound * 1s;
-  if (clock_.now() < *support_overdue_) return false;
-  support_overdue_ = Instant::max();
-  journal_.note(
-      "alarm",
-      "it forwards, but neither seals nor answers: no synchronised clock bears out the mesh's time. Check the "
-      "time, and run `tally resume`; hosts without NTP need `require_ntp: false`");
-  return false;
+void TimeSource::alarm_if_overdue(bool lacks_only_time) {
+  if (is_borne_out()) return check_overdue_.reset();
+  if (!lacks_only_time) return;
+  if (!check_overdue_) check_overdue_ = clock_.now() + kTimeRound * 1s;
+  if (clock_.now() < *check_overdue_) return;
+  check_overdue_ = Instant::max();
+  journal_.note("alarm",
+                "it forwards, but neither seals nor answers: no synchronised clock of this host bears out the mesh's "
+                "time. Mend its NTP, or check the time and run `tally resume` here; hosts without NTP need "
+                "`require_ntp: false`");
 }
 
 bool TimeSource::is_that_of_synchronised_hosts() const {
@@ -201,14 +168,12 @@ bool TimeSource::is_that_of_synchronised_hosts() const {
 
 void TimeSource::on_resume() {
   is_checked_ = true;
-  rests_on_few_ = false;
   kept_from_ = clock_.now();
   set_basis(find_basis(), routing::Flooding::News::kBad);
 }
 
 void TimeSource::on_step() {
-  is_checked_ = rests_on_few_ = false;
-  is_hearsay_ = true;
+  is_checked_ = clock_.is_confirmed();
   took_time_ = clock_.now();
   counted_round_.reset();
   step_at_.reset();

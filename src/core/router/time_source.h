@@ -3,6 +3,9 @@
 // A router that stepped alone would be called back by its neighbours. So each advertises that its host contradicts the
 // mesh, all count those advertisements, and all step at one moment. One that misses it follows by the vote: see
 // clock_vote.h.
+//
+// So other routers steer the clock, but never bear it out: a liar says just what a router with NTP says. A router seals
+// only by a time that its own host or the operator has confirmed.
 #pragma once
 
 #include "base/ranges.h"
@@ -24,25 +27,23 @@ class TimeSource {
   void poll(bool is_sealing, std::optional<link::Dissent> dissent);
   // Returns the step to the hosts' time, if one is due.
   std::optional<Shift> take_step();
-  // Whether this router, or enough that it reaches, know the time. Raises an alarm if it is asked in vain for long.
-  bool finds_support();
-  // Whether more than f of them bear the time out, or the mesh has stepped to it at their word.
+  void set_requires_ntp(bool requires_ntp) { requires_ntp_ = requires_ntp; }
+  bool requires_ntp() const { return requires_ntp_; }
+  // Whether it may seal by this time.
+  bool is_borne_out() const { return !requires_ntp_ || is_checked_ || clock_.is_confirmed(); }
+  // At each poll, with whether nothing but the time keeps it from sealing. Raises an alarm if that lasts.
+  void alarm_if_overdue(bool lacks_only_time);
+  // Whether the hosts of more than f routers that it reaches agree with the time, or the mesh has stepped to it at
+  // their word.
   bool is_that_of_synchronised_hosts() const;
   // The operator has checked the time.
   void on_resume();
   // After any step of the clock.
   void on_step();
-  // After that, if the step was from the host's time to the end of seconds that more than f attest. No liar has chosen
-  // that time.
-  void on_proof() { is_hearsay_ = false; }
-  bool is_hearsay() const { return is_hearsay_; }
   // It has just gone to the hosts' time, and others may be about to.
   bool awaits_the_others() const { return clock_.now() < stepped_ + limits::kIslandPatience; }
 
  private:
-  enum class Witnesses : uint8_t { kNone, kFew, kEnough };
-
-  Witnesses find_witnesses() const;
   Clock::Basis find_basis() const;
   void set_basis(Clock::Basis basis, routing::Flooding::News news);
   void alarm_if_contradicted();
@@ -69,13 +70,10 @@ class TimeSource {
   Instant stepped_ = Instant::never();  // to the host's time
   Duration rest_{};                     // after that, before it asks for another such step
   bool has_alarmed_ = false;
-  bool is_hearsay_ = false;    // the time was taken from others
-  bool is_checked_ = false;    // by the operator, or by seals before a restart. A step ends it
-  bool rests_on_few_ = false;  // all that bear it out may be liars
-  std::string noted_doubt_;    // of the host's clock, on the disk
-  Ticker second_looks_{1s};
-  Ticker searches_{200ms};
-  std::optional<Instant> support_overdue_;
+  bool requires_ntp_ = true;
+  bool is_checked_ = false;          // by its host, the operator, or seals before a restart. A step ends it
+  bool is_noted_unchecked_ = false;  // the host's clock, on the disk
+  std::optional<Instant> check_overdue_;
 };
 
 }  // namespace tallymesh

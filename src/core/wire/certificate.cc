@@ -38,7 +38,6 @@ std::optional<Certificate> Certificate::read(const pb::Signed& envelope) {
                           !message->prefixes().empty()};
   certificate.exchange_key = wire::exchange_key(message->exchange_key());
   certificate.mesh_size = message->mesh_size();
-  certificate.founded = message->founded();
   certificate.next_id = message->next_id();
   certificate.source_check = message->source_check();
   std::set<uint32_t> seen{message->id()};

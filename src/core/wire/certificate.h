@@ -52,7 +52,6 @@ struct Certificate {
   std::vector<Link> links;
   crypto::ExchangeKey exchange_key{};
   uint32_t mesh_size = 0;
-  Epoch founded = 0;
   uint32_t next_id = 0;
   pb::Signed envelope;
   std::vector<std::pair<RouterId, Circuit>> circuits;  // apart from the links, of which few have any

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "scenario/resuming.h"
+
 namespace tallymesh::lab {
 namespace {
 
@@ -96,7 +98,11 @@ Instant Node::after_poll(Daemon& daemon) {
   compromise_.poll(now);
   recorder_.flush();
   has_told_of_verdict_ = false;
-  if (is_due(next_news_, now, kNewsPeriod)) tell_news(now);
+  if (is_due(next_news_, now, kNewsPeriod)) {
+    tell_news(now);
+    const bool is_first = self_ == RouterId{0};  // one word begins the history, and each clock needs its own
+    scenario::resume_if_due(daemon.router(), setup_.topology().size(), now, is_first);
+  }
   if (daemon.config().batch > Duration::zero()) return Instant::max();
   return std::min(wires_.next_release(), customers_.offers_anything() ? daemon.now() + kTrafficPeriod : Instant::max());
 }

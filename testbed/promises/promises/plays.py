@@ -151,6 +151,7 @@ def liars(m):
             apart.enter_context(m.cut([link[:2] for link in m.links]))
         time.sleep(2)
         m.survey("alone")
+    m.resume()
     m.at(40)
 
     m.ask("explain", m.routers, "explain", "--json")
@@ -433,9 +434,11 @@ def clocks(m):
         with m.crashed(*m.routers):
             m.clocks = dict(zip(m.routers, offsets))
             time.sleep(1)
+        m.resume()
     m.at(155)
     with m.fault("clock_back"):
         with m.crashed(*m.routers):
             m.clocks = dict.fromkeys(m.routers, 288)
         hold(m.crashed("p3", disk="empty"), 2)
+        m.resume()
         finish(m, 180)

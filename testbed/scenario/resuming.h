@@ -1,0 +1,12 @@
+// When the operator of a simulated mesh, or of a lab, runs `tally resume`: as docs/recovery.md says, and no sooner.
+#pragma once
+
+#include "router/router.h"
+
+namespace tallymesh::scenario {
+
+// Gives a router that waits for it the word, if its time is right. For a history only if `may_begin_history`, and once
+// it has heard all `routers`. So a mesh that waits for any other reason is left for the checks to find.
+bool resume_if_due(Router& router, size_t routers, double true_time, bool may_begin_history);
+
+}  // namespace tallymesh::scenario
