@@ -174,7 +174,8 @@ Json muster(const CommandTarget& target, const Json& request) {
 // Certificates can be long, so a tool that asks again says how many answers it has.
 Json canvass(const CommandTarget& target, const Json& request) {
   const uint64_t challenge = request.at("challenge");
-  if (request.contains("items")) return done_unless(target.router.canvass(challenge, request.at("items")));
+  if (request.contains("items"))
+    return done_unless(target.router.canvass(challenge, request.at("items"), request.value("routers", size_t{0})));
   const auto result = target.router.canvassed(challenge);
   if (!result) return Json::object();
   Json answers = Json::array();

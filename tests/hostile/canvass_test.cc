@@ -169,6 +169,35 @@ TEST_F(ACanvass, GetsMoreThanFSignersPastANeighborThatPassesOnNothing) {
   EXPECT_THAT(signers(ask("a")), testing::UnorderedElementsAre("a", "d", "p", "q"));
 }
 
+// Every query to the leaves crosses the same four relays, whose budgets hold fewer at once.
+TEST_F(ACanvass, OfEveryRouterKeepsWithinItsRelaysBudgets) {
+  for (int leaf = 0; leaf < 100; ++leaf) map_.line({"g", nth("leaf", leaf)});
+  start();
+  Router& asker = run_->router("a");
+  const std::vector<std::string> items = {std::string(1000, 'x')};
+  for (uint64_t challenge = 101; challenge <= 102; ++challenge) {
+    ASSERT_EQ(asker.canvass(challenge, items, 1000), "");
+    run_->wait(100ms);
+  }
+  EXPECT_EQ(signers(ask("a")).size(), 5);  // the nearest do not wait behind those
+  for (uint64_t challenge = 101; challenge <= 102; ++challenge) {
+    for (Duration waited{}; asker.canvassed(challenge).value_or(wire::Canvassed()).answers.size() < 107; waited += 1s) {
+      ASSERT_LT(waited, 15s);
+      run_->wait(1s);
+    }
+  }
+  for (const char* relay : {"c", "d", "e", "g"}) EXPECT_EQ(run_->rejects(relay, "over_budget"), 0);
+}
+
+TEST_F(ACanvass, CountsTheMeshAndItsLinksThatAreDown) {
+  start("{at_s: 8, crash: [g]}");
+  EXPECT_EQ(ask("c").answers.at(1).says.links_down(), 0);
+  run_->wait(5s);
+  const pb::Holding says = ask("c").answers.at(1).says;
+  EXPECT_EQ(says.links_down(), 1);
+  EXPECT_EQ(says.mesh_routers(), 7);
+}
+
 TEST(JunkQueries, LeaveAStreamItsHalfOfAThinLink) {
   Sketch map;
   map.line({"rogue", "near", "in"}).line({"near", "far"}, "cost: 1, delay_ms: 1, capacity_mbps: 0.25");

@@ -12,13 +12,37 @@ constexpr double kQueryBurst = 10;
 constexpr double kQueryJitter = 2;  // an asker keeps so many in reserve, as its queries may arrive closer together
 constexpr size_t kMostQueriesWaiting = 16;
 
-// All routes from one neighbour together, in kilobytes and at least one for each query. Each earlier router on the way
-// halves that, so one that makes up routes spends its own share and not its relay's.
+// All routes from one neighbour together. Each earlier router on the way halves that, so one that makes up routes
+// spends its own share and not its relay's.
 constexpr double kQueryKilobytesPerSecond = 128;
 constexpr size_t kWayLength = 4;
+constexpr double kLeastToSign = 1;  // kilobytes, for which a short query counts
+constexpr double kLeastToRelay = 0.25;
+constexpr double kPacedShare = 0.75;        // of a relay's budget: the rest is for those that are asked at once
+constexpr size_t kMostQueriesPerPoll = 64;  // so that their answers fit into a link's queue
+constexpr Duration kLongestRound = 30s;
 
 constexpr Duration kCanvassMemory = 5s;  // the time in which an empty budget fills, and ample for any answer
 constexpr Duration kAnswerIsLate = 500ms;
+
+Budget budget_of_way(size_t length, double share = 1) {
+  const double rate = share * std::ldexp(kQueryKilobytesPerSecond, 1 - static_cast<int>(length));
+  return {rate, rate * seconds(kCanvassMemory)};
+}
+
+double kilobytes(size_t bytes, double least) { return std::max(least, static_cast<double>(bytes) / 1024); }
+
+// What is refused spends nothing, and leaves nothing in the tables.
+bool has_room_for(auto& allowances, const Route& key, Instant now) {
+  const auto found = allowances.find(key);
+  return found == allowances.end() || found->second.budget.has_room(now);
+}
+
+void charge(auto& allowances, const Route& key, Budget fresh, double tokens, Instant now) {
+  auto& allowance = allowances.insert({key, {fresh}}).first->second;
+  allowance.budget.take(now, tokens);
+  allowance.used = now;
+}
 
 std::optional<Route> route_in(const pb::Canvass& message) {
   if (message.route_size() < 2 || message.route_size() > int{wire::kMaxRoute}) return std::nullopt;
@@ -63,9 +87,9 @@ std::vector<RouterId> neighbors_of(RouterId router, const tally::Context& contex
 
 Budget Canvass::budget_of_askers() { return {kQueriesPerSecond, kQueryBurst - kQueryJitter}; }
 
-bool Canvass::ask(uint64_t challenge, std::vector<std::string> items, const std::set<RouterId>& left_out) {
+bool Canvass::ask(uint64_t challenge, std::vector<std::string> items, const Signers& signers) {
   for (Round& round : waiting_) {
-    if (round.left_out != left_out) continue;
+    if (round.signers != signers) continue;
     pb::Query shared = with_question(round.query, challenge, items);
     if (!wire::fits(shared)) continue;
     round.query = std::move(shared);
@@ -73,7 +97,7 @@ bool Canvass::ask(uint64_t challenge, std::vector<std::string> items, const std:
   }
   pb::Query query = with_question({}, challenge, std::move(items));
   if (!wire::fits(query) || waiting_.size() == kMostQueriesWaiting) return false;
-  waiting_.push_back({std::move(query), left_out});
+  waiting_.push_back({std::move(query), signers});
   return true;
 }
 
@@ -97,47 +121,82 @@ std::map<RouterId, size_t> Canvass::unanswered_by_relay() const {
 
 // Beyond the neighbours, relays take turns, so that one of them can hide few of the answers. A convict relays only
 // where there is no other way, and next to last comes one by which queries have just gone unanswered. The search ends
-// when it has enough, so its cost does not grow with the mesh.
-std::vector<Route> Canvass::routes_to_nearest(const std::set<RouterId>& left_out) const {
+// when it has enough, so its cost grows only with the signers.
+std::vector<Route> Canvass::routes_to(const Signers& signers) const {
   const verdict::ExcludedSet& excluded = context_.ledger.excluded();
   std::map<RouterId, size_t> unanswered = unanswered_by_relay();
   // Convicts crossed, queries unanswered by its relays, hops, and its turn at the last relay.
-  using Way = std::tuple<size_t, size_t, size_t, size_t, Route>;
+  using Rank = std::array<size_t, 4>;
+  using Way = std::pair<Rank, Route>;
   std::priority_queue<Way, std::vector<Way>, std::greater<>> ways;
-  ways.emplace(0, 0, 0, 0, Route{context_.self.id()});
+  ways.emplace(Rank{}, Route{context_.self.id()});
   std::set<RouterId> reached;
+  std::map<RouterId, Rank> best;
   std::vector<Route> routes;
-  while (!ways.empty() && routes.size() <= 2 * context_.ledger.f()) {
-    const auto [convicts, doubts, hops, turn, route] = ways.top();
+  while (!ways.empty() && routes.size() < std::max(few(), signers.routers)) {
+    const auto [rank, route] = ways.top();
+    const auto [convicts, doubts, hops, turn] = rank;
     ways.pop();
     const RouterId last = route.back();
     if (!reached.insert(last).second) continue;
     const bool is_convict = excluded.is_convicted(last);
-    if (!is_convict && !left_out.contains(last)) routes.push_back(route);
+    if (!is_convict && !signers.left_out.contains(last)) routes.push_back(route);
     size_t turns = 0;
     for (const RouterId next : neighbors_of(last, context_)) {
       if (reached.contains(next) || route.size() == wire::kMaxRoute) continue;
+      const Rank onward{convicts + is_convict, doubts + unanswered[last], hops + 1, turns++};
+      Rank& so_far = best.try_emplace(next, onward).first->second;
+      if (so_far < onward) continue;
+      so_far = onward;
       Route longer = route;
       longer.push_back(next);
-      ways.emplace(convicts + is_convict, doubts + unanswered[last], hops + 1, turns++, std::move(longer));
+      ways.emplace(onward, std::move(longer));
     }
   }
   return routes;
 }
 
 void Canvass::begin(Round& round) {
-  round.sent = context_.clock.now();
+  round.begun = round.sent = context_.clock.now();
   const std::string& query = round.result.query = round.query.SerializeAsString();
   round.digest = as_text(crypto::sha256(as_bytes(query)));
-  for (const Route& route : routes_to_nearest(round.left_out)) {
-    ++round.result.asked;
-    if (route.size() > 1) {
+  for (const Route& route : routes_to(round.signers)) {
+    if (++round.result.asked > few()) {
+      round.unsent.push_back(route);
+    } else if (route.size() > 1) {
       send_query(route, 0, query);
       round.awaited.insert(route);
     } else if (const auto own = is_running_() ? holdings_.answer(as_bytes(query)) : std::nullopt) {
       take(round, route[0], *own);
     }
   }
+}
+
+void Canvass::send_more(Round& round) {
+  const Instant now = context_.clock.now();
+  if (now > round.begun + kLongestRound) round.unsent.clear();
+  size_t sent = 0;
+  round.unsent.remove_if([&](const Route& route) {
+    if (sent == kMostQueriesPerPoll || !pace(route, round.result.query.size())) return false;
+    ++sent;
+    round.sent = now;
+    round.awaited.insert(route);
+    send_query(route, 0, round.result.query);
+    return true;
+  });
+}
+
+// The routes of a round make a tree, so no way further out carries more than the beginning that leads to it.
+bool Canvass::pace(const Route& route, size_t bytes) {
+  const Instant now = context_.clock.now();
+  const size_t relays = std::min(route.size() - 2, kWayLength);
+  const auto up_to = [&](size_t relay) { return Route(&route[1], &route[relay + 1]); };
+  for (size_t relay = relays; relay > 0; --relay) {
+    if (!has_room_for(paces_, up_to(relay), now)) return false;
+  }
+  for (size_t relay = relays; relay > 0; --relay)
+    charge(paces_, up_to(relay), budget_of_way(relay, kPacedShare), kilobytes(bytes, kLeastToRelay), now);
+  return true;
 }
 
 void Canvass::take(Round& round, RouterId signer, const pb::Signed& envelope) {
@@ -201,30 +260,18 @@ void Canvass::on_answer(const Route& route, size_t hop, const pb::Signed& envelo
 }
 
 // Any router on a route can make up the part before it, but none can leave itself out. So the budget of a route can be
-// spent only by those on it. What is refused spends nothing, and leaves nothing in the tables.
+// spent only by those on it.
 bool Canvass::admit(const Route& route, size_t hop, size_t bytes) {
   const Instant now = context_.clock.now();
-  const auto has_room = [&](std::map<Route, Allowance>& all, const Route& key) {
-    const auto found = all.find(key);
-    return found == all.end() || found->second.budget.has_room(now);
-  };
-  const auto spend = [&](std::map<Route, Allowance>& all, const Route& key, Budget fresh, double tokens) {
-    Allowance& allowance = all.try_emplace(key, Allowance{fresh}).first->second;
-    allowance.budget.take(now, tokens);
-    allowance.used = now;
-  };
   std::vector<Route> ways;
   for (size_t length = 1; length <= std::min(hop, kWayLength); ++length)
     ways.emplace_back(&route[hop - length], &route[hop]);
-  if (!has_room(by_route_, route) ||
-      !std::ranges::all_of(ways, [&](const Route& way) { return has_room(by_way_, way); }))
+  if (!has_room_for(by_route_, route, now) ||
+      !std::ranges::all_of(ways, [&](const Route& way) { return has_room_for(by_way_, way, now); }))
     return false;
-  spend(by_route_, route, {kQueriesPerSecond, kQueryBurst}, 1);
-  double rate = kQueryKilobytesPerSecond;
-  for (const Route& way : ways) {
-    spend(by_way_, way, {rate, rate * seconds(kCanvassMemory)}, std::max(1.0, static_cast<double>(bytes) / 1024));
-    rate /= 2;
-  }
+  charge(by_route_, route, {kQueriesPerSecond, kQueryBurst}, 1, now);
+  const double size = kilobytes(bytes, hop + 1 < route.size() ? kLeastToRelay : kLeastToSign);
+  for (const Route& way : ways) charge(by_way_, way, budget_of_way(way.size()), size, now);
   return true;
 }
 
@@ -244,15 +291,24 @@ void Canvass::send_answer(const Route& route, size_t hop, const pb::Signed& enve
 
 void Canvass::forget() {
   const Instant oldest = context_.clock.now() - kCanvassMemory;
-  while (!rounds_.empty() && rounds_.front().sent < oldest) rounds_.pop_front();
-  for (auto* all : {&by_route_, &by_way_})
+  std::erase_if(rounds_, [&](const Round& round) { return round.sent < oldest; });
+  for (auto* all : {&by_route_, &by_way_, &paces_})
     std::erase_if(*all, [&](const auto& one) { return one.second.used < oldest; });
 }
 
 void Canvass::poll() {
   if (sweeps_.due(context_.clock.now())) forget();
-  for (; !waiting_.empty() && own_.take(context_.clock.now()); waiting_.pop_front())
-    begin(rounds_.emplace_back(std::move(waiting_.front())));
+  for (auto next = waiting_.begin(); next != waiting_.end();) {
+    const auto is_leaving = [](const Round& round) { return !round.unsent.empty(); };
+    if (next->signers.routers > few() && std::ranges::any_of(rounds_, is_leaving)) {
+      ++next;
+      continue;
+    }
+    if (!own_.take(context_.clock.now())) break;
+    begin(rounds_.emplace_back(std::move(*next)));
+    next = waiting_.erase(next);
+  }
+  for (Round& round : rounds_) send_more(round);
 }
 
 }  // namespace tallymesh

@@ -1,12 +1,15 @@
-// One router's word on verdicts may be stale or false, and a muster costs a signature from every router. So a router
-// puts a query to the 2f nearest, each along a route of its own, and each that is running signs which of the items it
-// holds. More than f such answers include a correct router's, and the fresh number in the query shows them to be new.
+// One router's word on verdicts may be stale or false. So a router puts a query to those nearest to it, and each that
+// is running signs which of the items it holds. More than f such answers include a correct router's, and the fresh
+// number in the query shows them to be new. It takes those of most of the mesh to show that the asker is not cut off
+// from it.
 //
+// Each signer is asked along a route of its own, so the asker sends a message for every signature that it causes.
 // Relays check no signature. They pass on one message for each that they get, and only as the way that it came by has
 // a budget for: see admit().
 #pragma once
 
 #include <deque>
+#include <list>
 
 #include "base/pacing.h"
 #include "router/holdings.h"
@@ -15,12 +18,20 @@ namespace tallymesh {
 
 class Canvass {
  public:
-  Canvass(tally::Context& context, const audit::Admissions& admissions, std::function<bool()> is_running)
-      : context_(context), holdings_(context, admissions), is_running_(std::move(is_running)) {}
+  // The nearest that are neither convicted nor left out. This one is the nearest.
+  struct Signers {
+    size_t routers = 0;  // 2f + 1 are always asked, and at once. The rest wait for their relays' budgets
+    std::set<RouterId> left_out;
+    bool operator==(const Signers&) const = default;
+  };
 
-  // Asks the nearest 2f + 1 routers that are neither convicted nor left out. This one is the nearest. Questions that
-  // come faster than signers answer them wait, and share a query. False if it is too long, or too many are waiting.
-  bool ask(uint64_t challenge, std::vector<std::string> items, const std::set<RouterId>& left_out = {});
+  Canvass(tally::Context& context, const audit::Admissions& admissions, const Orders& orders,
+          std::function<bool()> is_running)
+      : context_(context), holdings_(context, admissions, orders), is_running_(std::move(is_running)) {}
+
+  // Questions that come faster than signers answer them wait, and share a query. False if it is too long, or too many
+  // are waiting.
+  bool ask(uint64_t challenge, std::vector<std::string> items, const Signers& signers);
   // Null until the query has left, and again some seconds later. The answers in it are verified.
   const wire::Canvassed* result(uint64_t challenge) const;
 
@@ -30,11 +41,13 @@ class Canvass {
  private:
   struct Round {
     pb::Query query;
-    std::set<RouterId> left_out;
+    Signers signers;
     wire::Canvassed result;
     std::string digest;  // of the query
     std::set<Route> awaited;
-    Instant sent{};
+    std::list<Route> unsent;
+    Instant begun{};
+    Instant sent{};  // along the latest route
   };
   struct Allowance {
     Budget budget;
@@ -44,8 +57,11 @@ class Canvass {
 
   static Budget budget_of_askers();
   std::map<RouterId, size_t> unanswered_by_relay() const;
-  std::vector<Route> routes_to_nearest(const std::set<RouterId>& left_out) const;
+  std::vector<Route> routes_to(const Signers& signers) const;
+  size_t few() const { return 2 * context_.ledger.f() + 1; }
   void begin(Round& round);
+  void send_more(Round& round);
+  bool pace(const Route& route, size_t bytes);
   void take(Round& round, RouterId signer, const pb::Signed& envelope);
   void on_query(const Route& route, size_t hop, const std::string& query);
   void on_answer(const Route& route, size_t hop, const pb::Signed& envelope);
@@ -57,11 +73,12 @@ class Canvass {
   tally::Context& context_;
   Holdings holdings_;
   std::function<bool()> is_running_;
-  std::deque<Round> waiting_;
+  std::list<Round> waiting_;
   std::deque<Round> rounds_;  // that have left
   Budget own_ = budget_of_askers();
   std::map<Route, Allowance> by_route_;
   std::map<Route, Allowance> by_way_;  // the last few routers before this one
+  std::map<Route, Allowance> paces_;   // the first few of this one's own routes, as their relays count them
   Ticker sweeps_{1s};
 };
 

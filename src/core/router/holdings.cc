@@ -1,7 +1,10 @@
 #include "router/holdings.h"
 
+#include <absl/strings/numbers.h>
 #include <absl/strings/str_join.h>
 #include <absl/strings/str_split.h>
+
+#include "router/mesh_counts.h"
 
 namespace tallymesh {
 namespace {
@@ -14,6 +17,7 @@ std::optional<pb::Signed> Holdings::answer(Bytes query) {
   const auto asked = wire::read_query(query);
   if (!asked) return std::nullopt;
   congested_.clear();
+  operator_key_ = wire::operator_key_item(context_.self.operator_key.current());
   pb::Holding says;
   says.set_router(number(context_.self.id()));
   says.set_serial(context_.self.certificate.serial);
@@ -24,13 +28,36 @@ std::optional<pb::Signed> Holdings::answer(Bytes query) {
     if (holds(asked->items(item))) bits[item / 8] = static_cast<char>(bits[item / 8] | 1 << item % 8);
   }
   const auto& verdicts = context_.ledger.excluded().all();
-  says.set_exclusions(verdicts.size());
   for (auto one = verdicts.lower_bound("convicted:"); one != verdicts.end(); ++one) {
     if (one->second.verdict != verdict::Verdict::kConvicted || says.convicted_size() == kMostConvictsNamed) break;
     says.add_convicted(number(one->second.routers[0].id));
     says.add_generations(one->second.routers[0].generation);
   }
+  add_counts(says);
   return wire::sign(says, context_.self.key);
+}
+
+void Holdings::add_counts(pb::Holding& says) {
+  const routing::Topology& topology = context_.topology;
+  const verdict::ExcludedSet& excluded = context_.ledger.excluded();
+  const std::tuple now(topology.revision(), topology.certificates_seen(), says.convicted_size());
+  if (!counted_ || counted_->as_of != now) {
+    MapCounts counts{now, routers_in_mesh(topology, excluded, context_.self.certificate)};
+    for_each_link(topology, [&](RouterId, const routing::Edge& edge) { counts.links_down += edge.up ? 0 : 1; });
+    counted_ = counts;
+  }
+  says.set_mesh_routers(counted_->routers);
+  says.set_links_down(counted_->links_down);
+  says.set_exclusions(excluded.all().size());
+  says.set_congested(admissions_.in_force().size());
+  for (const Orders::Order* order : orders_.in_force()) says.set_orders(says.orders() + order->says.issued_ms());
+}
+
+bool Holdings::is_dead_key(const std::string& router, const std::string& generation) const {
+  uint32_t id = 0;
+  uint32_t of_key = 0;
+  return absl::SimpleAtoi(router, &id) && absl::SimpleAtoi(generation, &of_key) && wire::is_router_id(id) &&
+         context_.ledger.excluded().is_dead_key(wire::router_id(id), of_key);
 }
 
 bool Holdings::holds_run(std::string_view item, std::string_view first_id) const {
@@ -59,10 +86,14 @@ bool Holdings::holds_congested_run(std::string_view item, std::string_view first
 bool Holdings::holds(std::string_view item) {
   if (const std::string_view first_id = wire::first_id_of_run(item); !first_id.empty())
     return wire::is_congested_item(first_id) ? holds_congested_run(item, first_id) : holds_run(item, first_id);
+  if (item.starts_with(wire::kRecordItem))
+    return context_.ledger.records().contains(std::string(item.substr(wire::kRecordItem.size())));
+  if (item == operator_key_) return true;
   std::vector<std::string> words = absl::StrSplit(std::string(item), absl::MaxSplits(':', limits::kLongestSegment));
   // Routers differ in whether they know that a name was given out again: see router/namesakes.h.
   for (std::string& word : words) word.resize(std::min(word.size(), word.find('#')));
   if (words[0] == wire::kDownItem) return words.size() == 3 && is_down(words[1], words[2]);
+  if (words[0] == wire::kDeadKeyItem) return words.size() == 3 && is_dead_key(words[1], words[2]);
   if (words[0] == name_of(verdict::Verdict::kCongested) && words.size() == 2) {
     return std::ranges::any_of(routers_called(words[1]),
                                [&](RouterId router) { return admissions_.in_force().contains(router); });

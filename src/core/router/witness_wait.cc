@@ -78,7 +78,7 @@ bool WitnessWait::is_vouched_for(const verdict::Record& finding, Case& open) {
   left_out.insert(context_.self.id());
   open.challenge = context_.random() | 1;
   open.ask_again_at = now + kVouchingPause * static_cast<int>(cases_.size());
-  canvass_.ask(open.challenge, {finding.id()}, left_out);
+  canvass_.ask(open.challenge, {finding.id()}, {.left_out = left_out});
   return false;
 }
 

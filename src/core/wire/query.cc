@@ -15,6 +15,16 @@ std::string down_item(std::string_view a, std::string_view b) {
   return std::string(kDownItem).append(":").append(first).append(":").append(second);
 }
 
+std::string dead_key_item(uint32_t router, uint32_t generation) {
+  return fmt::format("{}:{}:{}", kDeadKeyItem, router, generation);
+}
+
+std::string record_item(std::string_view key) { return std::string(kRecordItem).append(key); }
+
+std::string operator_key_item(const crypto::PublicKey& key) {
+  return fmt::format("operator:{:02x}", fmt::join(key, ""));
+}
+
 std::string run_item(std::span<const std::string_view> ids) {
   const crypto::Digest digest = crypto::sha256(as_bytes(fmt::format("{}\n", fmt::join(ids, "\n"))));
   return fmt::format("{}{:02x}:{}", kRunItem, fmt::join(std::span(digest).first(kRunDigestBytes), ""), ids.front());

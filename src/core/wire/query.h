@@ -15,6 +15,13 @@ inline constexpr std::string_view kDownItem = "down";
 // The item that says that this link is down.
 std::string down_item(std::string_view a, std::string_view b);
 
+// The items that say that a router has taken what the operator has signed.
+std::string dead_key_item(uint32_t router, uint32_t generation);
+std::string record_item(std::string_view key);
+std::string operator_key_item(const crypto::PublicKey& key);
+inline constexpr std::string_view kDeadKeyItem = "dead";
+inline constexpr std::string_view kRecordItem = "record:";
+
 // One item can stand for so many exclusions whose ids follow each other in sorted order, so that thousands fit a query.
 // `congested` verdicts have runs of their own.
 inline constexpr size_t kIdsInARun = 32;
