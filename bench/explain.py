@@ -2,7 +2,7 @@
 """Times `tally explain` against a made-up router of a large mesh. All its signatures are real.
 
 The router's own time to write a status is left out: its answers are prepared.
-Its time to sign for 2f + 1 routers is counted.
+Its time to sign for all the routers that are asked is counted.
 """
 import argparse
 import bisect
@@ -99,6 +99,7 @@ class MadeUpRouter:
         harm = [{"customer": f"c{at}", "routers": [own, *map(name_of, range(at, at + 10))],
                  "dropped": 5, "first_at": self.now - 101, "last_at": self.now - 100} for at in range(95, 2655, 10)]
         return {"name": own, "state": "running", "max_compromised": F, "reachable_routers": len(self.routers),
+                "mesh_routers": len(self.routers) - F, "joined_routers": len(self.routers) - F,
                 "mesh_time": self.now, "process": {"kernel_drops": {}},
                 "uptime_s": 9000, "harm": harm, "exclusions": [self.exclusions[one] for one in sorted(self.exclusions)]}
 
@@ -117,15 +118,17 @@ class MadeUpRouter:
         at = bisect.bisect_left(ids, first)
         return sha256("".join(one + "\n" for one in ids[at:at + 32]).encode()).hexdigest().startswith(digest)
 
-    def begin_canvass(self, challenge: int, items: list[str]) -> None:
+    def begin_canvass(self, challenge: int, items: list[str], signers: int) -> None:
         query = forge.pb.Query(challenges=[challenge], items=items).SerializeToString()
         bits = sum(self.holds(item) << place for place, item in enumerate(items))
         held = bits.to_bytes((len(items) + 7) // 8, "little")
         says = {"serial": 1, "query": sha256(query).digest(), "time_ms": int(1000 * time.time()), "held": held,
-                "convicted": self.convicts, "generations": [1] * len(self.convicts)}
+                "convicted": self.convicts, "generations": [1] * len(self.convicts),
+                "exclusions": len(self.ids[False]), "congested": len(self.ids[True]),
+                "mesh_routers": len(self.routers) - F}
         answers = [{"holding": hex_of(forge.sign(forge.pb.Holding(router=one.id, **says), one.key)),
                     "certificate": hex_of(one.certificate)}
-                   for one in self.routers[:2 * F + 1]]
+                   for one in [one for one in self.routers if one.id not in self.convicts][:signers]]
         full_since = time.time() - QUERY_BURST / QUERIES_PER_SECOND
         self.budget_spent_until = max(self.budget_spent_until, full_since) + 1 / QUERIES_PER_SECOND
         self.queries[challenge] = self.budget_spent_until, {"query": query.hex(), "asked": len(answers),
@@ -133,7 +136,7 @@ class MadeUpRouter:
 
     def canvass(self, request: Json) -> Json:
         if "items" in request:
-            self.begin_canvass(request["challenge"], request["items"])
+            self.begin_canvass(request["challenge"], request["items"], max(2 * F + 1, request.get("routers", 0)))
             return {}
         leaves_at, result = self.queries[request["challenge"]]
         return result if time.time() >= leaves_at else {}

@@ -1,7 +1,6 @@
 # liar-withholds-the-pardon: evidence that a pardon has voided still convicts, if only liars are asked
 
-**State:** partly fixed; the rest was tried and failed.
-**Known issue:** If the operator's folder is not at hand, f compromised routers can show a pardoned router as still convicted, with the signature of one correct router from which they keep the pardon, or of one dead key. The answer names its signers. Certificates from before `max_compromised` was raised, or from when they were the whole mesh, serve them likewise.
+**State:** fixed.
 
 **How it showed.** x was convicted and pardoned. A liar kept the evidence, and was the only socket asked, on a machine that had
 only `operator.pub`. `tally explain` said "x is convicted".
@@ -34,3 +33,7 @@ Any two such sets share a correct router, so a pardon that as many hold cannot b
 It was not kept. One crash took away a true conviction, and f liars could do so by silence. By calculation, no conviction could be shown in a mesh of f + 2 routers or fewer, as a convict's signature does not count.
 Nor could one be once n + f reaches 130, unless each question were a muster. And n comes from the signers' certificates, so the case of old certificates would stay.
 The patch also breaks other tests of `test_signed_answers.py`, of which one demands 2f + 1 signers.
+
+**Last fix.** The patch let the quorum decide the verdict. Now [a quorum](../most-of-the-mesh.md) decides only the exit status: a conviction with too few behind it is still shown, and the answer may be behind.
+Without the folder, a signer that lacks a conviction which is shown does not count, so it does not help to pass on the others' answers. Each signer signs the mesh's size, and the correct one's decides, so old certificates do not help either.
+`test_signed_answers.py -k f_liars` demands status 3 in both cases, and `-k silence_changes` that crashes take no conviction away.

@@ -1,7 +1,6 @@
 # map-from-the-boaster: a liar drew the operator's map, or set the date of a verdict
 
-**State:** partly fixed; the rest is impossible.
-**Known issue:** If every router that `tally` asks is compromised, they can have sound links shown as `unproven`, show a link as up that is not, hide `congested`, hide any other verdict but a conviction behind one that they make up, or have `watch` report a verdict that nobody signs for; and the state `full`, and the date of a verdict, go by most of those asked. Ask 2f + 1 routers.
+**State:** fixed.
 
 **How it showed.** A router that claimed to reach most others had healthy links shown as accused or down, blanked the page's map,
 or froze it with 30,000 routers. One liar could set the date in "Since".
@@ -54,3 +53,9 @@ A correct router that lacks a certificate of the operator's folder looks much th
 And each signer signs how many verdicts it holds: if at most f routers are heard and they show fewer, the answer may be behind. So a lone liar can no longer have "Nothing is excluded" said with status 0.
 See `test_a_liar_cannot_hide_an_accusation_in_silence` and `test_a_liar_cannot_have_a_true_conviction_doubted_by_giving_it_a_namesake`. It costs an answer at one router its status 0 if new verdicts come between its status and the signatures at every try for 3 s.
 Links that are down were not counted likewise, as that would cost each signer a walk of the map for each query.
+
+**Last fix.** "Impossible" overlooked that the tool may refuse. Signers also sign how many links are down and how many routers are `congested`, and status 0 takes [a quorum](../most-of-the-mesh.md) that holds no more than is shown.
+The count of links is kept until the map changes. Blame without evidence is put to the signers too, so it stands in for nothing. If lone liars call a sound link down, the status is 3.
+`watch` calls a verdict `unproven` if at most f routers have logged it, none holds it, and nothing accounts for its end.
+See `test_a_liar_cannot_hide_an_order_or_a_link_that_is_down`, `test_blame_that_is_made_up_does_not_stand_in_for_what_the_signers_hold`, and the two tests that were expected to fail.
+Dates, `full` and past events stay each router's own experience, as argued above, and [the manual](../../docs/answers.md#when-routers-lie) gives them as that.

@@ -1,7 +1,7 @@
 # paused-answers: a router that resumed from a pause answered before it had caught up
 
-**State:** partly fixed; the rest was tried and failed.
-**Known issue:** A router whose clock stood still while its machine was paused calls itself `running`, with its old verdicts, in its status and metrics until it has met its neighbours again, which takes about a second. `tally` says that the answer may be behind; if more than f routers stood still together, it gives their old answer, as of their old time.
+**State:** partly fixed; the rest is impossible.
+**Known issue:** A router whose clock stood still while its machine was paused calls itself `running`, with its old verdicts, in its own status and metrics until it has met its neighbours again, which takes about a second. Meanwhile `tally` says that its answers about the mesh may be behind.
 
 **How it showed.** Found by a tester. A router was stopped while another was convicted, and asked as it resumed. It said "Nothing is excluded.", and a pardon that was signed through it lifted that conviction everywhere, without a word.
 
@@ -43,3 +43,7 @@ A tester found the muster's tests as strict as the four that they replace. The o
 **Third fix.** The commands that read now have [the 2f + 1 nearest routers sign a fresh number](../signed-answers.md). A router that stood still gets no answer on its dead sessions, so the tool tries once more, and then says that the answer may be behind and exits with 3.
 If more than f stood still together, they sign their old verdicts with their old time, which the answer shows. The router's own status cannot know, so `IsCatchingUpThoughItsClockStoodStill` stays an expected failure.
 See `ARouterThatResumes.GetsTooFewSignersForWhatItHeldWhileItsClockStoodStill` and `test_signed_answers.py -k before_it_knows`.
+
+**Fourth fix.** Status 0 takes [a quorum](../most-of-the-mesh.md), so routers that stood still together get 3 however many they are, unless they are most of the mesh. See `test_routers_that_stood_still_together_do_not_answer_for_the_mesh`.
+
+**Why the rest is impossible.** Until a neighbour's next message, a router whose clock stood still has had the same inputs as one that was not paused. Its status and metrics must answer that one at once.

@@ -1,7 +1,6 @@
 # site-before-the-timeout: a site that has just been cut off speaks for the mesh
 
-**State:** partly fixed; the rest was tried and failed.
-**Known issue:** If the links of a site that is cut off take longer than usual to time out, or a liar on the only way out keeps them up, `tally` there can give an answer that lacks what the rest of the mesh has learned since, with status 0.
+**State:** fixed.
 
 **How it showed.** A second reader paused the one router that joined a site of three, or of five, to the rest, and gave an order in the rest. `tally show orders` in the site said "No order is in force" four times, with status 0.
 
@@ -27,3 +26,7 @@ The better fix is for each signer to state the longest time that its links may n
 `test_a_site_does_not_speak_for_the_mesh_before_its_links_time_out`, in `tests/e2e/test_whole_answers.py`. It froze the map for ever, and now does so for the time that a link takes. The old case is `test_nor_does_it_if_they_take_longer`, and is expected to fail.
 
 A second reader checked that the old case was expected to fail before, too. The new one now counts its 4 s from before the command: from the first question, a stall of half a second could have failed it.
+
+**Last fix.** Status 0 takes [a quorum](../most-of-the-mesh.md) of fresh words, which no site can give, whatever its links look like. The wait is deleted, and the maps have no say in the status.
+A liar on the only way out can force status 3, which is then the true answer. If it passes the queries on and holds news back, the signers' counts show that.
+`test_a_site_does_not_speak_for_the_mesh_however_long_its_links_look_up` replaces both tests above. It freezes the map for ever, as the expected failure did.

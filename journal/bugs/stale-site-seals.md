@@ -1,7 +1,7 @@
 # stale-site-seals: running routers that missed a rotation seal without a verdict that they refuse
 
-**State:** tried and failed.
-**Known issue:** If routers run on with an old `operator.pub`, have a running neighbour that lacks the newer verdicts too, and are joined to the rest of the mesh through at most `f` routers, they raise an alarm, but they and those behind them seal and answer without verdicts that rest on the new key; so do two running neighbours behind such a router that waits.
+**State:** partly fixed; the rest is impossible.
+**Known issue:** If routers run with an old `operator.pub`, because the operator did not wait for them or they came back from an old image, have a running neighbour that lacks the newer verdicts too, and are joined to the rest of the mesh through at most `f` routers, they raise an alarm, but they and those behind them seal without verdicts that rest on the new key; so do two running neighbours behind such a router that waits. `tally` there says that its answer may be behind.
 
 **How it showed.** It is the limit of the fix for [old-image-misses-convictions](old-image-misses-convictions.md), and was found in writing that.
 
@@ -12,3 +12,8 @@
 **A fix to try.** At a rotation the old key could sign the new one, and routers could show that to their neighbours as a reason to wait. No liar could forge it.
 
 **Test.** `ARunningSiteWithAnOldOperatorsKey.*` is expected to fail with one link to the mesh, and holds with two. `ARunningSiteBehindAnOldImage.*` is expected to fail too.
+
+**Fix.** After a rotation the folder signs nothing until every router has signed that it has the new key, or the operator gives `--despite-partition`. So no verdict rests on a key that a running router lacks.
+That needs no old key, which the fix above does. And `tally` in such a site lacks [a quorum](../most-of-the-mesh.md) that agrees, and exits with 3. See `test_confirmations.py`.
+
+**Why the rest is impossible.** Once the operator has overruled that, or an image from before the rotation is back, the site gets the bytes that `f` forgers could send it. If it waited, they could stop any site's seals. A signature of the old key cannot be had when that key is lost.

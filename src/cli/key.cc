@@ -4,6 +4,7 @@
 #include "cli/commands.h"
 #include "cli/held_signatures.h"
 #include "cli/incident/story.h"
+#include "cli/new_operator_key.h"
 #include "cli/output.h"
 #include "operator/bad_input.h"
 #include "operator/key_files.h"
@@ -165,8 +166,19 @@ void rotate_key(const KeyOptions& options, const Target& target) {
       [&](const Keeping& keeping) { return rotate_operator_key(options.folder, keeping, wants_passphrase); });
   print_line("The operator has a new key.");
   print_hand_out(options, change);
-  print_line("Hand out no new certificate or pardon until all have it.");
+  if (KeyFolder::is_rotating(options.folder))
+    print_line("The folder signs nothing until `tally key confirm` finds that all routers have it.");
   for (const fs::path& old : retired_keys_in(options.folder)) print_line(fmt::format("Then delete {}.", old.string()));
+}
+
+void confirm_key(const KeyOptions& options, const Target& target) {
+  KeyFolder::public_key_of(
+      LockedFolder(options.folder));  // it is a folder, and a rotation that was cut short is finished
+  if (!KeyFolder::is_rotating(options.folder)) return print_line("No rotation is waiting to be confirmed.");
+  confirm_rotation(options.folder, target, options.despite_partition);
+  print_line(options.despite_partition
+                 ? "The folder signs again. A router that lacks operator.pub refuses that, and may miss verdicts."
+                 : "Every router has the new key, and the folder signs again.");
 }
 
 void keep_old_signatures(const KeyOptions& options, const Target& target) {
@@ -243,6 +255,15 @@ void add_rotate_command(CLI::App& group) {
       ->excludes("--keep");
 }
 
+void add_confirm_command(CLI::App& group) {
+  CLI::App* command =
+      add_command(group, "confirm", "After a rotation, check that every router has the new key, so that it may sign",
+                  "tally key confirm --keys mesh --socket oslo.sock");
+  const auto options = add_folder_option(*command);
+  command->add_flag("--despite-partition", options->despite_partition, "Ask no router, and let it sign all the same");
+  command->callback([options, target = add_target(*command)] { confirm_key(*options, *target); });
+}
+
 void add_keep_command(CLI::App& group) {
   CLI::App* command =
       add_command(group, "keep", "After a rotation, let something count that the old key signed and this folder lacks",
@@ -264,6 +285,7 @@ void add_key_commands(CLI::App& app, int& /*status*/) {
   add_host_key_commands(*group);
   add_passphrase_command(*group);
   add_rotate_command(*group);
+  add_confirm_command(*group);
   add_keep_command(*group);
 }
 

@@ -10,6 +10,7 @@
 #include "cli/durations.h"
 #include "cli/incident/signed_map.h"
 #include "cli/incident/story.h"
+#include "cli/new_operator_key.h"
 #include "cli/output.h"
 #include "cli/target.h"
 #include "operator/bad_input.h"
@@ -150,6 +151,7 @@ void give_order(const OrderRequest& request, const Target& target) {
   if (request.reason.size() > limits::kLongestReason || !std::ranges::all_of(request.reason, absl::ascii_isprint))
     throw BadInput(fmt::format("--reason takes up to {} ASCII characters", limits::kLongestReason));
   require_no_other_file(request.out);
+  if (request.out.empty()) confirm_rotation(keys, target);
   pb::Order order;
   order.set_kind(request.kind);
   order.mutable_names()->Assign(request.routers.begin(), request.routers.end());

@@ -3,11 +3,13 @@
 
 #include "cli/commands.h"
 #include "cli/held_signatures.h"
+#include "cli/incident/confirmation.h"
 #include "cli/incident/lapses.h"
 #include "cli/incident/map.h"
 #include "cli/incident/reach.h"
 #include "cli/incident/signed_map.h"
 #include "cli/lab_program.h"
+#include "cli/new_operator_key.h"
 #include "cli/output.h"
 #include "cli/respond.h"
 #include "cli/target.h"
@@ -16,6 +18,7 @@
 #include "operator/key_folder.h"
 #include "operator/keygen.h"
 #include "operator/shown_name.h"
+#include "wire/query.h"
 #include "wire/signed.h"
 
 namespace tallymesh::cli {
@@ -68,12 +71,16 @@ std::set<std::string> forerunners_of(const pb::Pardon& terms, const verdict::Rec
   return bodies;
 }
 
+std::optional<verdict::Record> record_of(const pb::Signed& pardon) {
+  pb::Record message;
+  *message.mutable_pardon() = pardon;
+  return verdict::Record::read(message);
+}
+
 // A conviction may come while the pardon is being signed. It is too late to stop, but not to say so.
 void report_fallen(const pb::Signed& pardon, const incident::Names& given_up, const incident::Accounts& before,
                    const incident::Accounts& after) {
-  pb::Record message;
-  *message.mutable_pardon() = pardon;
-  const auto record = verdict::Record::read(message);
+  const auto record = record_of(pardon);
   if (!record) return;
   const verdict::ExcludedSet pardoned({{record->key, *record}}, 0);
   const std::string& router = record->parties[0].name;
@@ -113,9 +120,28 @@ std::string hand_to_all(const pb::Signed& pardon, const fs::path& file, const in
   return fmt::format("{} of {} routers took the pardon, and pass it on.", all.answers.size(), mesh.contacts().size());
 }
 
-// `shown` are the pardons that the routers had before.
-void submit(const pb::Signed& pardon, const fs::path& file, const incident::Names& given_up, const incident::Mesh& mesh,
-            const incident::Accounts& before, const verdict::Records& shown) {
+// Across a partition that the operator knows of, there is nothing to wait for.
+incident::Names routers_not_reached(const pb::Signed& pardon, const PardonRequest& request, const incident::Mesh& mesh,
+                                    const incident::Accounts& accounts) {
+  const verdict::Record record = record_of(pardon).value();
+  const verdict::Record::Party& subject = record.parties[0];
+  const std::string item = subject.generation == 0 ? wire::record_item(record.key)
+                                                   : wire::dead_key_item(number(subject.id), subject.generation - 1);
+  return routers_without(item, mesh, accounts, request.despite_partition ? 0s : limits::kRollCallTime,
+                         subject.generation == 0 ? "" : subject.name);
+}
+
+void require_all_reached(const incident::Names& not_reached, const std::string& meaning, const fs::path& file) {
+  if (not_reached.empty()) return;
+  throw ControlError(fmt::format(
+      "the pardon is signed and handed over, but not confirmed at {}: {}. They get it when a link to them works; to "
+      "check, or to hand it to one of them, run `tally pardon --file {}`",
+      incident::in_words(not_reached, not_reached.size()), meaning, file.string()));
+}
+
+// `shown` are the pardons that the routers had before. `next_steps` are printed once they have this one.
+void submit(const pb::Signed& pardon, const fs::path& file, const PardonRequest& request, const incident::Mesh& mesh,
+            const incident::Accounts& before, const verdict::Records& shown, const incident::Names& next_steps = {}) {
   const pb::Pardon terms = wire::peek<pb::Pardon>(pardon).value();
   const std::set<std::string> forerunners = forerunners_of(terms, shown);
   const bool was_known = !forerunners.empty();
@@ -143,17 +169,20 @@ void submit(const pb::Signed& pardon, const fs::path& file, const incident::Name
         "later stays alive; if you meant such a one, sign a new pardon",
         terms.name(), file.string(), terms.generation()));
   }
+  const incident::Names not_reached = routers_not_reached(pardon, request, mesh, accounts);
   if (was_known) {
-    return print_line(
-        fmt::format("{} was handed over before, and changes nothing now: any key of {} of generation {} or "
-                    "later stays alive.",
-                    file.string(), terms.name(), terms.generation()));
+    print_line(fmt::format(
+        "{} was handed over before, and changes nothing now: any key of {} of generation {} or later stays alive.",
+        file.string(), terms.name(), terms.generation()));
+  } else {
+    print_line(fmt::format("{} is pardoned: {}its old key is dead, and so is all evidence that names it. {}",
+                           terms.name(), not_reached.empty() ? "" : "where that has arrived, ", takers));
+    for (const incident::Lapse& lapse : incident::lapses_in(accounts))
+      print_warning(lapse.warning() + " " + lapse.advice());
+    report_fallen(pardon, request.lift, before, accounts);
   }
-  print_line(fmt::format("{} is pardoned: its old key is dead, and so is all evidence that names it. {}", terms.name(),
-                         takers));
-  for (const incident::Lapse& lapse : incident::lapses_in(accounts))
-    print_warning(lapse.warning() + " " + lapse.advice());
-  report_fallen(pardon, given_up, before, accounts);
+  std::ranges::for_each(next_steps, print_line);
+  require_all_reached(not_reached, "there the old key of " + terms.name() + " may still live", file);
 }
 
 // Of the key of `router` that the verdict is against. A pardon cannot be taken back, so it rests on no router's word.
@@ -258,22 +287,28 @@ void pardon_deployed(const PardonRequest& request, incident::Mesh mesh, const in
     ruling.upheld[name] = generation_blamed(story, name, mesh, accounts);
   }
   const Replacement replacement = replace_key(request.keys, request.router, ruling, request.new_key);
-  submit(replacement.pardon, replacement.pardon_file, request.lift, mesh, accounts, shown);
-  if (!names.empty()) print_line("It upholds the conviction of " + incident::in_words(names) + ".");
-  print_line(fmt::format("It rejoins with its new key: copy the files in {} to it, and restart tallyd there.",
-                         replacement.router_folder.string()));
+  incident::Names next_steps;
+  if (!names.empty()) next_steps.push_back("It upholds the conviction of " + incident::in_words(names) + ".");
+  next_steps.push_back(fmt::format("It rejoins with its new key: copy the files in {} to it, and restart tallyd there.",
+                                   replacement.router_folder.string()));
+  submit(replacement.pardon, replacement.pardon_file, request, mesh, accounts, shown, next_steps);
 }
 
 // No conviction can fall by a pardon that kills no key, so no router need be in touch but one that takes it.
-void hand_over_ruling(const fs::path& file, const incident::Mesh& mesh) {
-  print_line(hand_to_all(read_signed(file), file, mesh) + " It kills no key, and only upholds or lifts.");
+void hand_over_ruling(const fs::path& file, const PardonRequest& request, const incident::Mesh& mesh) {
+  const pb::Signed ruling = read_signed(file);
+  print_line(hand_to_all(ruling, file, mesh) + " It kills no key, and only upholds or lifts.");
+  incident::Inquiry afterwards(mesh);
+  require_all_reached(routers_not_reached(ruling, request, mesh, afterwards.gather()), "there it may not count yet",
+                      file);
 }
 
 void rule_on_convictions(const PardonRequest& request, const Target& target) {
   const std::string keys = target.lab_folder().empty() ? request.keys : target.lab_folder().string();
   require_keys(keys);
+  confirm_rotation(keys, target, request.despite_partition);
   incident::Inquiry inquiry(target.whole_mesh(keys));
-  hand_over_ruling(sign_ruling(keys, ruling_in(request, keys, gather(inquiry))), inquiry.mesh());
+  hand_over_ruling(sign_ruling(keys, ruling_in(request, keys, gather(inquiry))), request, inquiry.mesh());
 }
 
 // Whoever signed it asked no router, and the mesh may have convicted others since.
@@ -283,13 +318,13 @@ void hand_over(const PardonRequest& request, const Target& target) {
   if (!terms) throw BadInput(request.file, "this is not a pardon; `tally pardon ROUTER` writes one");
   incident::Mesh mesh = target.whole_mesh(request.keys);
   if (!request.keys.empty()) mesh.set_operator_key(fs::path(request.keys) / "operator.pub");
-  if (terms->generation() == 0) return hand_over_ruling(request.file, mesh);
+  if (terms->generation() == 0) return hand_over_ruling(request.file, request, mesh);
   incident::Inquiry inquiry(mesh);
   const incident::Accounts& accounts = gather_afresh(inquiry, request, request.despite_partition);
   const verdict::Records shown = incident::pardons_shown_by(mesh, accounts.scrutiny->key);
   require_present_terms(*terms, request.keys, certificates_held_by(mesh), accounts.scrutiny->key,
                         request.has_new_terms);
-  incident::Names given_up = request.lift;
+  PardonRequest as_signed = request;
   for (const Story& story : at_stake(terms->name(), request, mesh, accounts, shown)) {
     const auto proof = mesh.evidence(story.id, accounts);
     if (!proof) refuse_in_doubt(story, accounts);
@@ -298,7 +333,7 @@ void hand_over(const PardonRequest& request, const Target& target) {
     if (upheld != terms->upheld().end() && upheld->second == generation) continue;
     const auto lifted = terms->lifted().find(number(id));
     if (lifted != terms->lifted().end() && lifted->second >= generation) {
-      given_up.push_back(name);
+      as_signed.lift.push_back(name);
       continue;
     }
     if (story.is_minority) refuse_in_doubt(story, accounts);
@@ -307,7 +342,7 @@ void hand_over(const PardonRequest& request, const Target& target) {
                                "earlier pardons, sign again with --uphold {0}:{1}; or give it up with --lift {0}",
                                name, generation));
   }
-  submit(pardon, request.file, given_up, mesh, accounts, shown);
+  submit(pardon, request.file, as_signed, mesh, accounts, shown);
 }
 
 void pardon(const PardonRequest& request, const Target& target) {
@@ -317,6 +352,7 @@ void pardon(const PardonRequest& request, const Target& target) {
   if (request.router.empty() && !(request.uphold.empty() && request.lift.empty()))
     return rule_on_convictions(request, target);
   if (request.router.empty()) throw BadInput("name the router to pardon, or give --file");
+  if (!request.keys.empty()) confirm_rotation(request.keys, target, request.despite_partition);
   const incident::Mesh mesh = target.whole_mesh(request.keys);
   incident::Inquiry inquiry(mesh);
   // A pardon kills a key, so a slip of the finger would take a healthy router off the mesh.

@@ -39,6 +39,16 @@ std::vector<incident::Silence> those_behind(const Accounts& accounts) {
   return behind;
 }
 
+// Too slow to give their names, they have answered since. Without its name nothing shows which rows are a router's own.
+std::vector<incident::Silence> those_unnamed(const incident::Mesh& mesh, const Accounts& accounts) {
+  std::vector<incident::Silence> unnamed;
+  for (const incident::Contact& contact : mesh.contacts()) {
+    if (contact.gave_no_name() && std::ranges::count(accounts.heard, contact.name, &Account::name) > 0)
+      unnamed.push_back({contact.name, contact.name + " did not give its name in time; try again"});
+  }
+  return unnamed;
+}
+
 incident::Answers follow_up(const Needs& needs, const incident::Mesh& mesh, const Accounts& accounts) {
   Names believed;
   for (const Account& account : accounts.heard) believed.push_back(account.name);
@@ -83,11 +93,15 @@ bool Question::wants_json() const { return target_->json; }
 
 void Question::answer(const Needs& needs, const Compose& compose, const std::string& router) const {
   const bool is_of_links = needs.signed_for == Needs::Signed::kLinks;
-  Briefing briefing(target_->mesh(router), is_of_links ? Briefing::Of::kLinks : Briefing::Of::kVerdicts, needs.scope);
+  const Briefing::Of subject = is_of_links                                  ? Briefing::Of::kLinks
+                               : needs.signed_for == Needs::Signed::kOrders ? Briefing::Of::kVerdictsAndOrders
+                                                                            : Briefing::Of::kVerdicts;
+  Briefing briefing(target_->mesh(router), subject, needs.scope);
   const incident::Mesh& mesh = briefing.mesh();
   if (needs.scope.detail != incident::Statuses::With::kNoMore && mesh.contacts().size() > kMostRoutersToList)
     throw std::invalid_argument("so many routers could give millions of rows; name one with --router");
-  Accounts& accounts = needs.signed_for == Needs::Signed::kNothing ? briefing.read() : briefing.gather_for_good();
+  Accounts& accounts = needs.signed_for == Needs::Signed::kNothing ? briefing.read() : briefing.gather();
+  if (needs.subject != Coverage::Of::kMesh) count_as_silent(those_unnamed(mesh, accounts), accounts);
   incident::Answers more = follow_up(needs, mesh, accounts);
   count_as_silent(more.silent, accounts);
   require_an_answer(accounts.silent, accounts.heard.size());

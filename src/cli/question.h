@@ -12,7 +12,7 @@ namespace tallymesh::cli {
 struct Target;
 
 struct Needs {
-  enum class Signed : uint8_t { kNothing, kVerdicts, kLinks };
+  enum class Signed : uint8_t { kNothing, kVerdicts, kLinks, kOrders };
 
   incident::Coverage::Of subject = incident::Coverage::Of::kMesh;
   Signed signed_for = Signed::kVerdicts;

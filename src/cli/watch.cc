@@ -45,10 +45,15 @@ bool is_about_blame(const Json& event) { return incident::is_blame(event.value("
 
 bool begins_exclusion(const Json& event) { return event.value("event", "") == "excluded"; }
 
+// No router holds it, none has logged its end, and no blame or restart accounts for that. Those that logged it may lie.
+bool has_vanished(const Story& story, const Accounts& accounts) {
+  return story.until == story.spread && !story.may_have_ended_earlier && story.holders <= accounts.most_liars();
+}
+
 // Whether a router's word that a verdict began, or blame ended, fits what is signed and what most remember.
 bool is_borne_out(const Json& event, const Story* story, const Accounts& accounts) {
   if (story != nullptr && story->lacks_signers && begins_exclusion(event)) return false;
-  if (!is_about_blame(event)) return true;
+  if (!is_about_blame(event)) return story == nullptr || !has_vanished(*story, accounts);
   const Standing standing = accounts.scrutiny->standing(event.at("id"));
   const bool is_believed = story != nullptr && !story->doubtful;
   if (event.at("event") == "readmitted")

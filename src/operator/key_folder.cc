@@ -327,6 +327,12 @@ void KeyFolder::require_own_home(const std::string& router) const {
 }
 
 const crypto::SecretKey& KeyFolder::signer() {
+  if (is_rotating(path())) {
+    throw BadInput(
+        path(),
+        "its key is new, and signs nothing until every router has it; copy operator.pub to them, reload, and "
+        "run `tally key confirm`");
+  }
   return signer_ ? *signer_ : signer_.emplace(read_operator_secret(path() / "operator.key"));
 }
 

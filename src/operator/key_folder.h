@@ -11,6 +11,7 @@
 //   routers/NAME/mesh.roster    likewise, in a large mesh: see roster_file.h
 //   pardons/NAME-GENERATION.pardon
 //   pardons/convictions.EPOCH.pardon    one that kills no key
+//   rotating    from a rotation until every router is known to have the new key. Nothing is signed meanwhile
 //   unfinished    only after a run that failed: the routers that it had yet to name
 //   .change    only after a command that was cut short: see locked_folder.h
 #pragma once
@@ -27,12 +28,14 @@ namespace tallymesh {
 class KeyFolder {
  public:
   using Certificates = std::map<std::string, pb::Certificate>;
+  static constexpr std::string_view kRotating = "rotating";
 
   // It has no operator's key, and shows no sign of ever having had one.
   static bool is_new(const std::filesystem::path& path);
   // Makes the key of a folder that is new.
   static KeyFolder create(LockedFolder files, const std::optional<std::string>& passphrase = std::nullopt);
   static bool has_whole_notes(const std::filesystem::path& path);
+  static bool is_rotating(const std::filesystem::path& path) { return exists(path / kRotating); }
   // By its operator.key, or if that is kept elsewhere, its operator.pub.
   static wire::OperatorKey public_key_of(const LockedFolder& files);
   // For work that signs nothing.

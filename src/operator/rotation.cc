@@ -134,7 +134,17 @@ ListChange rotate_operator_key(const fs::path& path, const Keeping& keeping, std
   const auto passphrase = is_to_be_locked ? std::optional(ask_for_new_passphrase()) : std::nullopt;
   folder.files().put(secret, operator_secret_text(seed, passphrase), /*owner_only=*/true);
   folder.begin_notes();
+  if (!folder.issued().empty())
+    folder.files().put(path / KeyFolder::kRotating, "This folder signs nothing until `tally key confirm`.\n");
   return commit_lists(folder, keeper);
+}
+
+void end_rotation(const fs::path& path, const crypto::PublicKey& key) {
+  LockedFolder files(path);
+  if (KeyFolder::public_key_of(files).current() != key)
+    throw BadInput(path, "its key was replaced again meanwhile; hand out operator.pub, and run this again");
+  files.remove(path / KeyFolder::kRotating);
+  files.commit();
 }
 
 ListChange keep_signatures(const fs::path& path, const Keeping& keeping) {

@@ -20,6 +20,10 @@ struct ListChange {
 ListChange rotate_operator_key(const std::filesystem::path& path, const Keeping& keeping = {},
                                std::optional<bool> wants_passphrase = std::nullopt);
 
+// After a rotation the folder signs nothing, until this says that the routers have that key. Throws BadInput if it has
+// been replaced again.
+void end_rotation(const std::filesystem::path& path, const crypto::PublicKey& key);
+
 // Only mends that list. Throws BadInput.
 ListChange keep_signatures(const std::filesystem::path& path, const Keeping& keeping);
 

@@ -4,7 +4,7 @@ import re
 import sys
 from pathlib import Path
 
-from labs import ROOT
+from labs import ROOT, tally
 from nacl.signing import SigningKey
 
 sys.path.insert(0, str(ROOT / "tests" / "checker"))
@@ -49,3 +49,8 @@ def summary(keys: Path) -> dict:
             "locked": {file.name: file.read_text().startswith("locked") for file in keys.glob("*.key*")
                        if public_half(file)},
             "lines": [len(public), len(signed), len(lines_of(keys / "certified"))]}
+
+
+def sign_at_once(keys) -> None:
+    """After a rotation, without the wait for the routers."""
+    tally("key", "confirm", "--keys", keys, "--despite-partition")

@@ -31,6 +31,13 @@ def tally(*arguments, check=True):
     return result
 
 
+def pardon_but_for(routers, *arguments):
+    """A pardon that is handed over, and reaches all but just these routers, which are in words."""
+    result = tally("pardon", *arguments, check=False)
+    assert result.returncode == 3 and f"not confirmed at {routers}:" in result.stderr, result.stdout + result.stderr
+    return result
+
+
 def check_run(scenario, run):
     result = subprocess.run([ROOT / "scripts/check-run", scenario, run], capture_output=True, text=True)
     assert result.returncode == 0, result.stdout + result.stderr

@@ -6,7 +6,7 @@ import shutil
 import subprocess
 from pathlib import Path
 
-from labs import ROOT, rows, tally, wait_until
+from labs import ROOT, pardon_but_for, rows, tally, wait_until
 from plain_mesh import ask
 from small_mesh import NAMES, SmallMesh, mesh  # noqa: F401 (a fixture)
 from test_lapsed import await_lapsed, convict_y, pardon_x_without_knowing_of_y
@@ -54,7 +54,7 @@ def test_a_conviction_comes_back_with_true_certificates_in_place_of_disowned_one
 def test_the_conviction_of_a_forged_key_leaves_no_lapse_for_the_next_true_one(mesh: SmallMesh) -> None:
     stolen = other_copy(mesh)
     tally("keygen", "--replace", "y", "--out", stolen)
-    tally("pardon", "--file", stolen / "pardons/y-2.pardon", *mesh.sockets("a"))
+    pardon_but_for("e", "--file", stolen / "pardons/y-2.pardon", *mesh.sockets("a"))
     shutil.copytree(stolen / "routers/y", mesh.folder / "y", dirs_exist_ok=True)
     convict_y(mesh)
     disown_and_restart(mesh)

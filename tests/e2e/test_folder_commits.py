@@ -25,6 +25,7 @@ MESH_FILES = {"two": ROUTERS % "" + LINKS % "",
               "higher-f": ROUTERS % "" + LINKS % "" + "protocol: {max_compromised: 3}\n"}
 FIRST = "keygen two --out KEYS"
 ROTATE = "key rotate --offline --keys KEYS"
+CONFIRM = "key confirm --despite-partition --keys KEYS"
 # The last command of each is the one that is tried. Those before it make its folder.
 CASES = {
     "first keygen": [FIRST],
@@ -38,7 +39,8 @@ CASES = {
     "passphrase": [FIRST, "key passphrase --keys KEYS"],
     "no passphrase": [FIRST, "key passphrase --keys KEYS", "key passphrase --remove --keys KEYS"],
     "rotate": [FIRST, ROTATE],
-    "keep": [FIRST, "COPY", "keygen --retire a --out copy", ROTATE, "key keep copy/pardons/a-2.pardon --keys KEYS"],
+    "keep": [FIRST, "COPY", "keygen --retire a --out copy", ROTATE, CONFIRM,
+             "key keep copy/pardons/a-2.pardon --keys KEYS"],
     "new key": [FIRST, "key new KEYS/noc.key"],
     "avoid": [FIRST, "avoid a --keys KEYS --out order"],
     "clear": [FIRST, "clear a b --keys KEYS --out order"],

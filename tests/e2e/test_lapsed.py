@@ -4,7 +4,7 @@ import shutil
 import subprocess
 from pathlib import Path
 
-from labs import BIN, tally, wait_until
+from labs import BIN, pardon_but_for, tally, wait_until
 from plain_mesh import ask
 from small_mesh import SmallMesh, mesh, pb  # noqa: F401
 from test_proven_blame import view_of
@@ -123,7 +123,7 @@ def test_a_lifting_covers_no_later_conviction_although_that_is_dated_back(mesh: 
 
 def test_the_evidence_of_a_pardoned_convict_stays_valid_when_a_witness_gets_a_new_key(mesh: SmallMesh) -> None:
     convict_y(mesh)
-    tally("pardon", "y", *mesh.sockets("d"))
+    pardon_but_for("e", "y", *mesh.sockets("d"))
     pardon_x_without_knowing_of_y(mesh)
     wait_until(lambda: len(list(mesh.folder.glob("d/evidence/.pardons/*.pardon"))) == 2)
     assert verify_y(mesh) == 0

@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 from known_bug import known_bug
-from labs import tally, wait_until
+from labs import pardon_but_for, tally, wait_until
 from namespaces import eventually, needs_root
 from plain_mesh import Mesh, ask
 from small_mesh import Signer, forge
@@ -115,12 +115,15 @@ def drain_b(line: Line, heard_by: str) -> None:  # noqa: F811
         tally("drain", "--undo", *line.sockets(name))  # which returns once all is on its disk
 
 
-def give_b_a_new_key_and_disk(line: Line) -> None:  # noqa: F811
+def give_b_a_new_key_and_disk(line: Line, catching_up: str = "") -> None:  # noqa: F811
     line.switch_off("b")
     shutil.rmtree(line.folder / "b/state")
     tally("keygen", "--replace", "b", "--out", line.keys)
-    tally("pardon", "--file", line.keys / "pardons/b-2.pardon", "--keys", line.keys, "--despite-partition",
-          *line.sockets(*"ac"))
+    words = ["--file", line.keys / "pardons/b-2.pardon", "--keys", line.keys, "--despite-partition"]
+    if catching_up:
+        pardon_but_for(catching_up, *words, *line.sockets(*"ac"))
+    else:
+        tally("pardon", *words, *line.sockets(*"ac"))
     line.install("b")
     wait_until(lambda: line.status("b")["links_up"] == 2, 60)
 
@@ -157,7 +160,7 @@ def test_one_neighbour_with_the_word_of_a_dead_key_drains_no_router(line: Line) 
         line.kill(name)
     for name in "ac":
         line.start(name)
-    give_b_a_new_key_and_disk(line)
+    give_b_a_new_key_and_disk(line, catching_up="a and c")
     assert not line.status("b")["drain_lasts"]
 
 

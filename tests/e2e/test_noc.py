@@ -9,6 +9,7 @@ import subprocess
 import pytest
 import yaml
 from conviction import await_verdict, convict_x
+from key_folders import sign_at_once
 from labs import tally
 from namespaces import Host, eventually, needs_root
 from plain_mesh import BIN, Mesh, Stream
@@ -264,6 +265,7 @@ def test_a_page_that_is_running_follows_a_new_operators_key(tmp_path_factory):
         noc.start_page()
         assert noc.view()["answering"] == 3
         tally("key", "rotate", "--offline", "--keys", mesh.folder)
+        sign_at_once(mesh.folder)
         mesh.description["links"][0]["cost"] = 2
         mesh.keygen()
         for router in mesh:

@@ -8,6 +8,7 @@ import time
 
 import pytest
 import yaml
+from key_folders import sign_at_once
 from labs import tally
 from namespaces import eventually, needs_root
 from plain_mesh import BIN, ROOT, Mesh, Stream
@@ -68,9 +69,22 @@ def test_agreement_is_not_shown_of_a_router_that_the_noc_cannot_ask(noc):
     assert (compared.returncode, json.loads(compared.stdout)["not_heard"]) == (1, ["b"])
 
 
+def test_a_router_that_the_nocs_mesh_file_lacks_is_not_passed_over(noc):
+    plan = yaml.safe_load((noc.folder / "mesh.yaml").read_text())
+    plan["routers"] = [router for router in plan["routers"] if router["name"] != "d"]
+    plan["links"] = [link for link in plan["links"] if "d" not in link["ends"]]
+    (noc.folder / "old.yaml").write_text(yaml.safe_dump(plan))
+    for words, status in ((["agree"], 1), (["show", "status"], 3), (["explain"], 0)):
+        said = noc.tally(*words, mesh_file="old.yaml")
+        assert said.returncode == status and "the mesh file lacks 1 of the mesh's routers" in said.stderr, words
+    noc.mesh["d"].kill()
+    assert noc.tally("agree", mesh_file="old.yaml").returncode != 0
+
+
 def test_a_watch_follows_a_new_operators_key(noc):
     a, said = noc.mesh["a"], watch(noc)
     tally("key", "rotate", "--offline", "--keys", noc.mesh.folder)
+    sign_at_once(noc.mesh.folder)
     noc.mesh.description["links"][0]["cost"] = 2
     noc.mesh.keygen()
     a.kill()

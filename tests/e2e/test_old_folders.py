@@ -4,7 +4,7 @@ from pathlib import Path
 
 import pytest
 import yaml
-from key_folders import certificate_in, lines_of, signature_id, summary
+from key_folders import certificate_in, lines_of, sign_at_once, signature_id, summary
 from labs import ROOT, tally
 
 ARCHIVES = [f"old-meshes/{commit}" for commit in ("bb59a2c", "27361cb", "3b1411c", "d0ea2076", "6ca0de75")]
@@ -35,6 +35,7 @@ def test_it_keeps_its_keys_ids_and_signatures_through_keygen_and_a_rotation():
     assert identities() == before and summary(KEYS)
     assert set(lines_of(KEYS / "operator.pub")) >= {*expected, *lists, f"retired {current}"}
     assert f"unchanged: {len(before)}" in tally("keygen", "mesh.yaml").stdout
+    sign_at_once(KEYS)
     assert f"x-{before['x'][1] + 1}.pardon" in tally("keygen", "--replace", "x").stdout
 
 

@@ -8,6 +8,7 @@ from pathlib import Path
 import pytest
 import yaml
 from conviction import VERDICT, await_verdict, convict_x, pb, sign
+from key_folders import sign_at_once
 from known_bug import known_bug
 from labs import tally
 from nacl.signing import SigningKey
@@ -100,6 +101,7 @@ def test_a_rotation_loses_no_packet_and_an_old_conviction_holds_until_the_new_ke
         for router in mesh:
             laptop.hand_out_public_key(router)
             stream.flows()
+        tally("key", "confirm", *laptop.sockets())
         mesh.description["links"][4]["cost"] = 7
         assert laptop.keygen()["changed"] == ["c", "d"]
         eventually(lambda: 7 in [link["cost"] for link in mesh["a"].status(full=True)["links"]], "the new cost")
@@ -243,6 +245,7 @@ def test_a_router_that_gets_the_new_key_late_then_gets_the_pardon_and_the_order_
     tally("key", "rotate", "--keys", laptop.keys, *laptop.sockets())
     for name in "abc":
         laptop.hand_out_public_key(mesh[name])
+    sign_at_once(laptop.keys)
     tally("keygen", "--retire", "x", "--out", laptop.keys)
     assert mesh["a"].ask("pardon", pardon=(laptop.keys / "pardons/x-2.pardon").read_bytes().hex()) == {}
     tally("avoid", "b", "--keys", laptop.keys, laptop.sockets()[0])

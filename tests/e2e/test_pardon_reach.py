@@ -7,7 +7,7 @@ import time
 
 import pytest
 import small_mesh
-from labs import tally, wait_until
+from labs import pardon_but_for, tally, wait_until
 from plain_mesh import ask
 from small_mesh import NAMES, Signer, forge, mesh, pb  # noqa: F401
 from test_pardons import two_convicted  # noqa: F401
@@ -22,8 +22,8 @@ def as_if_cut(mesh, cut, asked="d"):
     """The socket of a router, once these are cut off from the rest. Its map and its events show nothing yet."""
     ids = {Signer(mesh.folder / name).id for name in cut}
 
-    def edit(_, reply):
-        if "answers" in reply:
+    def edit(request, reply):
+        if request["command"] == "muster":
             reply["answers"] = [sent for says, sent in answers_in(reply) if (says.router in ids) == (asked in cut)]
 
     return mesh.liar(asked, edit)
@@ -166,7 +166,8 @@ def test_a_convict_that_is_off_joins_the_routers_behind_it_but_is_not_counted(mo
     shutil.copy(mesh.keys / "operator.pub", tmp_path)
     keys = mesh.keys if has_folder else tmp_path
     result = tally("pardon", "--file", mesh.keys / "pardons/x-2.pardon", "--keys", keys, *mesh.sockets("a"), check=False)
-    assert ("out of touch" in result.stderr, result.returncode != 0) == (is_refused, is_refused), result.stderr
+    assert ("out of touch" in result.stderr, result.returncode) == (is_refused, 2 if is_refused else 3), result.stderr
+    assert is_refused or "not confirmed at p and q:" in result.stderr
 
 
 def test_a_pardon_waits_for_a_site_that_the_mesh_file_has_moved_but_no_router_has(monkeypatch, request):
@@ -221,4 +222,4 @@ def test_the_folder_of_a_retired_router_does_not_stop_the_pardon_of_a_convict_th
     for name in "abc":
         mesh.install(name)
     wait_until(lambda: all(mesh.status(name)["state"] == "running" and mesh.status(name)["links_up"] == 3 for name in "abc"))
-    tally("pardon", "x", *mesh.sockets(*"abc"))
+    pardon_but_for("p", "x", *mesh.sockets(*"abc"))

@@ -2,8 +2,8 @@
 import re
 import shutil
 
-from key_folders import certificate_in
-from labs import rows, tally, wait_until
+from key_folders import certificate_in, sign_at_once
+from labs import pardon_but_for, rows, tally, wait_until
 from namespaces import needs_root
 from plain_mesh import ask
 from small_mesh import LINKS, NAMES, SmallMesh, mesh  # noqa: F401 (a fixture)
@@ -11,7 +11,11 @@ from test_noc import noc  # noqa: F401 (a fixture)
 
 
 def rotate(mesh: SmallMesh, *words, at="abc", command="rotate"):  # noqa: F811
-    return tally("key", command, "--keys", mesh.keys, *mesh.sockets(*at), *words, check=False)
+    """The folder signs again at once: see test_confirmations.py for the wait."""
+    said = tally("key", command, "--keys", mesh.keys, *mesh.sockets(*at), *words, check=False)
+    if said.returncode == 0:
+        sign_at_once(mesh.keys)
+    return said
 
 
 def adopt_all(mesh: SmallMesh, *words, **how) -> str:  # noqa: F811
@@ -97,7 +101,7 @@ def test_it_keeps_a_pardon_for_a_router_that_was_off(mesh: SmallMesh):  # noqa: 
     mesh.plant("x")
     mesh.await_blame("convicted:x")
     mesh.kill("d")
-    tally("pardon", "x", "--keys", lost, *mesh.sockets(*"abc"))
+    pardon_but_for("d", "x", "--keys", lost, *mesh.sockets(*"abc"))
     assert "kept: the pardon of x" in adopt_all(mesh, "--despite-partition")
     hand_out(mesh)
     mesh.start("d")

@@ -9,7 +9,6 @@ from typing import Any
 
 import pytest
 import small_mesh
-from known_bug import known_bug
 from labs import tally, wait_until
 from plain_mesh import ask
 from small_mesh import Signer, SmallMesh, forge, mesh, pb  # noqa: F401
@@ -31,12 +30,12 @@ def assert_behind(sockets: list[str], questions: tuple[list[str], ...] = QUESTIO
         assert "may be behind" in said.stderr and not re.search("No verdict|Nothing is excluded", said.stdout), words
 
 
-def signed(mesh: SmallMesh, names: str, query: bytes) -> list[Json]:
-    """Those routers' answers, that they hold every item."""
+def signed(mesh: SmallMesh, names: str, query: bytes, held: bytes = b"\xff") -> list[Json]:
+    """Those routers' answers, by default that they hold every item."""
     def one(signer: Signer) -> Json:
         serial = pb.Certificate.FromString(signer.certificate.body).serial
         says = pb.Holding(router=signer.id, serial=serial, query=forge.sha256(query).digest(),
-                          time_ms=int(1000 * time.time()), held=b"\xff")
+                          time_ms=int(1000 * time.time()), held=held, mesh_routers=len(mesh.processes))
         return {"holding": forge.sign(says, signer.key).SerializeToString().hex(),
                 "certificate": signer.certificate.SerializeToString().hex()}
 
@@ -59,10 +58,10 @@ def vouching(mesh: SmallMesh, names: str, claim: Callable[..., Any]) -> Callable
     return edit
 
 
-def test_an_answer_names_2f_plus_1_signers_and_their_time(mesh: SmallMesh) -> None:
+def test_an_answer_names_its_signers_and_their_time(mesh: SmallMesh) -> None:
     mesh.plant("x")
     mesh.await_blame("convicted:x", at="abcdey")
-    wait_until(lambda: signers(answer("explain", *mesh.sockets("d"))) == "abcdy")  # x is nearer than y, but a convict
+    wait_until(lambda: signers(answer("explain", *mesh.sockets("d"))) == "abcdey")  # x is a convict
     for words in QUESTIONS:
         began = time.time()
         said, reply = tally(*words, *mesh.sockets("d")), answer(*words, *mesh.sockets("d"))
@@ -198,13 +197,14 @@ def test_in_a_mesh_of_no_more_than_f_all_but_the_convicts_will_do(three: None, m
     assert tally("explain", *mesh.sockets("a")).stdout.startswith("x is convicted")
 
 
+@pytest.mark.parametrize("passed_on", ["", "acd"])
 def test_f_liars_and_one_router_that_is_cut_off_do_not_pass_a_pardoned_conviction(
-        mesh: SmallMesh, monkeypatch: pytest.MonkeyPatch) -> None:
+        mesh: SmallMesh, monkeypatch: pytest.MonkeyPatch, passed_on: str) -> None:
     mesh.plant("x")
     mesh.await_blame("convicted:x", at="abcde")
     evidence = bytes.fromhex(ask(mesh.socket("a"), "evidence", id="convicted:x")["evidence"])
     mesh.kill("y")  # as if it held the pardon back from e, and passed on the queries
-    tally("pardon", "x", "--keys", mesh.keys, *mesh.sockets("d"))
+    assert tally("pardon", "x", "--keys", mesh.keys, *mesh.sockets("d"), check=False).returncode == 3
     mesh.await_blame()
     keep_only_the_public_key(mesh, monkeypatch)
 
@@ -214,10 +214,32 @@ def test_f_liars_and_one_router_that_is_cut_off_do_not_pass_a_pardoned_convictio
         reply.clear()
         reply.update(ask(mesh.socket("e"), **request))
         if "query" in reply:
-            reply.update(asked=3, answers=reply["answers"] + signed(mesh, "by", bytes.fromhex(reply["query"])))
+            query = bytes.fromhex(reply["query"])
+            answers = reply["answers"] + signed(mesh, "by", query) + signed(mesh, passed_on, query, held=b"")
+            reply.update(asked=len(answers), answers=answers)
         return None
 
-    [story] = answer("explain", *mesh.sockets(mesh.liar("b", edit)))["verdicts"]
+    liar = mesh.sockets(mesh.liar("b", edit))
+    [story] = answer("explain", *liar)["verdicts"]
     assert story["signed_by"] == ["b", "e", "y"]
-    with known_bug("liar-withholds-the-pardon"):
-        assert story["verdict"] == "unproven"
+    assert_behind(liar, (["explain"], ["show", "exclusions"]))
+
+
+def test_routers_that_stood_still_together_do_not_answer_for_the_mesh(mesh: SmallMesh) -> None:
+    """To a, x and y it is as if their own clocks had stood still: their links look up, and they are more than f."""
+    reach = {key: mesh.status("a")[key] for key in ("joined_routers", "reachable_routers", "links_up")}
+    for name in "bcde":
+        mesh.processes[name].send_signal(signal.SIGSTOP)
+    reply = answer("explain", *mesh.sockets(mesh.liar("a", on_status(lambda reply: reply.update(reach)))))
+    assert (signers(reply), reply["quorum"], reply["complete"]) == ("axy", 5, False)
+
+
+def test_silence_changes_the_status_and_not_a_conviction(mesh: SmallMesh, monkeypatch: pytest.MonkeyPatch) -> None:
+    mesh.plant("x")
+    mesh.await_blame("convicted:x", at="abcdey")
+    keep_only_the_public_key(mesh, monkeypatch)
+    for dead, status in (("ey", 0), ("d", 3)):
+        for name in dead:
+            mesh.kill(name)
+        said = tally("show", "exclusions", "--json", *mesh.sockets("a"), check=False)
+        assert (said.returncode, json.loads(said.stdout)["exclusions"][0]["verdict"]) == (status, "convicted")

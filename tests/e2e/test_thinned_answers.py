@@ -7,7 +7,6 @@ from pathlib import Path
 from typing import Any
 
 import pytest
-from known_bug import known_bug
 from labs import tally, wait_until
 from plain_mesh import ask
 from small_mesh import Signer, SmallMesh, forge, mesh, pb  # noqa: F401
@@ -135,8 +134,13 @@ def test_watch_doubts_a_verdict_that_a_liar_logs_and_does_not_hold(mesh: SmallMe
     with running("watch", "--recent", "--json", *mesh.sockets(mesh.liar("y", edit))) as watch:
         event = json.loads(watch.stdout.readline())
     assert event["id"] == "lossy:c:d" and "signed_by" not in event
-    with known_bug("map-from-the-boaster"):
-        assert event["event"] == "unproven"
+    assert event["event"] == "unproven"
+
+
+def test_blame_that_is_made_up_does_not_stand_in_for_what_the_signers_hold(mesh: SmallMesh) -> None:
+    mesh.plant("xy")
+    mesh.await_blame("accused:x:y", at="abcdexy")
+    assert_behind(mesh.sockets(mesh.liar("x", claiming("accused:c:d"))), (["show", "exclusions"],))
 
 
 def test_a_liar_cannot_have_a_true_conviction_doubted_by_giving_it_a_namesake(mesh: SmallMesh) -> None:

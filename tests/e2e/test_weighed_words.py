@@ -6,7 +6,6 @@ import threading
 import time
 
 import pytest
-from known_bug import known_bug
 from labs import tally, wait_until
 from nacl.signing import SigningKey
 from plain_mesh import ask
@@ -73,8 +72,8 @@ def test_an_old_or_forged_advertisement_counts_for_nothing_beside_the_latest(mes
     for edit in (forged, replay):
         liars = [mesh.liar(name, edit) for name in "ab"]
         assert links(mesh, *liars, "c") == with_down()
-    with known_bug("map-from-the-boaster"):
-        assert links(mesh, *liars) == with_down()
+    assert tally("show", "links", *mesh.sockets(*liars), check=False).returncode == 3
+    assert ("ey", "down") not in links(mesh, *liars)
 
 
 def test_on_the_page_a_links_failure_counts_only_from_its_own_end(mesh):

@@ -1,18 +1,15 @@
 """An answer says "none", "0" or "up", and exits with 0, only if it has heard enough to know."""
 import contextlib
 import json
-import math
 import shutil
 import signal
 import subprocess
-import time
 from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
 from typing import Any
 
 import pytest
 import small_mesh
-from known_bug import known_bug
 from labs import BIN, ROOT, Lab, scenario_file, tally, wait_until
 from small_mesh import SmallMesh, mesh  # noqa: F401
 from test_proven_blame import answer, keep_only_the_public_key, on_status, verdict
@@ -114,25 +111,46 @@ def test_neither_half_of_an_even_split_speaks_for_the_mesh(tmp_path: Path, monke
         assert [row["id"] for row in both["exclusions"]] == ["convicted:s"]
 
 
-def status_of_orders_in_a_site(mesh: SmallMesh, unaware_s: float) -> int:
-    """For so long from just before the command, q's socket goes on giving its reach of before the cut."""
-    reach = {key: mesh.status("q")[key] for key in ("joined_routers", "reachable_routers", "links_up")}
-    cut_off(mesh, "pqr")
+def test_a_site_does_not_speak_for_the_mesh_however_long_its_links_look_up(with_a_site: SmallMesh) -> None:
+    reach = {key: with_a_site.status("q")[key] for key in ("joined_routers", "reachable_routers", "links_up")}
+    cut_off(with_a_site, "pqr")
+    tally("avoid", "b", *with_a_site.sockets("a"))
+    unaware = with_a_site.liar("q", on_status(lambda reply: reply.update(reach)))
+    assert incomplete("show", "orders", *with_a_site.sockets(unaware))["may_be_behind"]
+
+
+def test_a_liar_cannot_hide_an_order_or_a_link_that_is_down(mesh: SmallMesh) -> None:
+    def all_is_well(reply: Json) -> None:
+        reply["orders"] = []
+        for link in reply["links"]:
+            link.update(state="up", is_up=True)
+
+    liar = mesh.sockets(mesh.liar("a", on_status(all_is_well)))
     tally("avoid", "b", *mesh.sockets("a"))
-    until = time.monotonic() + unaware_s
-    unaware = on_status(lambda reply: reply.update(reach if time.monotonic() < until else {}))
-    return int(tally("show", "orders", *mesh.sockets(mesh.liar("q", unaware)), check=False).returncode)
+    cut_off(mesh, "e")
+    for subject in ("orders", "links"):
+        assert incomplete("show", subject, *liar)["may_be_behind"]
+        assert answer("show", subject, *mesh.sockets("c"))["complete"]
 
 
-def test_a_site_does_not_speak_for_the_mesh_before_its_links_time_out(with_a_site: SmallMesh) -> None:
-    """An idle link takes twice the dead time."""
-    assert status_of_orders_in_a_site(with_a_site, unaware_s=4) == 3
+def test_agreement_takes_the_routers_that_were_not_named_too(mesh: SmallMesh) -> None:
+    tally("agree", *mesh.sockets(*"abcdexy"))
+    said = tally("agree", *mesh.sockets(*"abcdxy"), check=False)
+    assert said.returncode == 1 and "Not asked: 1 of the mesh's routers" in said.stdout
 
 
-def test_nor_does_it_if_they_take_longer(with_a_site: SmallMesh) -> None:
-    status = status_of_orders_in_a_site(with_a_site, unaware_s=math.inf)
-    with known_bug("site-before-the-timeout"):
-        assert status == 3
+@pytest.mark.parametrize("command", ["status", "prove_name"])
+def test_a_router_that_is_late_with_its_name_does_not_seem_to_have_no_routes(mesh: SmallMesh, command: str) -> None:
+    asked = []
+
+    def late_once(request: Json, reply: Json) -> None:
+        asked.append(request["command"])
+        if request["command"] == command and asked.count(command) == 1:
+            slow.closing.wait(5)
+
+    slow = mesh.liar("a", late_once)
+    reply = answer("show", "routes", *mesh.sockets(slow, "b"))
+    assert not reply["complete"] and "did not give its name in time" in reply["silent"][0]["why"]
 
 
 def test_a_full_list_of_harm_is_a_caveat(mesh: SmallMesh) -> None:

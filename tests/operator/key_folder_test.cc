@@ -43,6 +43,10 @@ class TheOperatorsFolder : public testing::Test {
     return folder_ / name;
   }
   KeygenResult run(const std::string& mesh) const { return keygen(saved(mesh), keys()); }
+  void rotate() {
+    rotate_operator_key(keys());
+    end_rotation(keys(), read_public_key(keys() / "operator.pub").current());
+  }
   void expect_refusal(const std::string& mesh, const std::string& words) const {
     const auto before = contents();
     EXPECT_THAT([&] { run(mesh); }, ThrowsMessage<BadInput>(HasSubstr(words)));
@@ -122,7 +126,7 @@ TEST_F(TheOperatorsFolder, CertifiesNoRevokedKeyAgain) {
   fs::rename(keys() / "certified", keys() / "away");  // earlier releases did not write it
   expect_refusals();
   fs::rename(keys() / "away", keys() / "certified");
-  rotate_operator_key(keys());
+  rotate();
   expect_refusals();
 }
 
@@ -157,7 +161,7 @@ TEST_F(TheOperatorsFolder, RefusesTwoRoutersWithOneId) {
 
 TEST_F(TheOperatorsFolder, ReadsKeysAsEditorsSaveThemOrNamesTheCause) {
   run(star(2));
-  rotate_operator_key(keys());
+  rotate();
   for (const char* name : {"operator.key", "operator.pub", "signed", "certified", "routers/r1/router.key"}) {
     const std::string text = "\xef\xbb\xbf" + absl::StrReplaceAll(read_file(keys() / name), {{"\n", "\r\n"}});
     write_file(keys() / name, text, {.owner_only = true});
@@ -184,20 +188,33 @@ TEST_F(TheOperatorsFolder, KeepsThroughTwoRotationsAllThatEachKeyHadSignedAndNot
   const pb::Signed first = certificate();
   const pb::Signed pardon = replace_key(keys(), "r1").pardon;
   const crypto::SecretKey old(read_private_key(keys() / "operator.key"));
-  rotate_operator_key(keys());
+  rotate();
   EXPECT_EQ(run(star(2)).unchanged, 2);
   run(star(2, 5));
   const pb::Signed second = certificate();
   run(star(2, 6));
-  rotate_operator_key(keys());
+  rotate();
   EXPECT_TRUE(counts<pb::Certificate>(first) && counts<pb::Certificate>(second) && counts<pb::Pardon>(pardon));
   EXPECT_FALSE(counts<pb::Certificate>(wire::sign(wire::peek<pb::Certificate>(second).value(), old)));
   EXPECT_FALSE(counts<pb::Identity>(wire::sign(wire::peek<pb::Identity>(pardon).value(), old)));
 }
 
-TEST_F(TheOperatorsFolder, RefusesARetiredKeyAndRecoversALostPublicOne) {
+TEST_F(TheOperatorsFolder, SignsNothingUntilItsLatestRotationIsConfirmed) {
   run(star(2));
   rotate_operator_key(keys());
+  const crypto::PublicKey first = read_public_key(keys() / "operator.pub").current();
+  expect_refusal(star(3), "tally key confirm");
+  EXPECT_THROW(replace_key(keys(), "r1"), BadInput);
+  EXPECT_EQ(run(star(2)).unchanged, 2);
+  rotate_operator_key(keys());
+  EXPECT_THROW(end_rotation(keys(), first), BadInput);
+  end_rotation(keys(), read_public_key(keys() / "operator.pub").current());
+  EXPECT_THAT(run(star(3)).created, ElementsAre("r2"));
+}
+
+TEST_F(TheOperatorsFolder, RefusesARetiredKeyAndRecoversALostPublicOne) {
+  run(star(2));
+  rotate();
   const fs::path old = keys() / "operator.key.retired-1";
   const std::string rotated = read_file(keys() / "operator.pub");
   fs::remove(keys() / "operator.pub");
@@ -210,7 +227,7 @@ TEST_F(TheOperatorsFolder, RefusesARetiredKeyAndRecoversALostPublicOne) {
 TEST_F(TheOperatorsFolder, KeepsAfterwardsOnlyWhatARetiredKeyHasSigned) {
   run(star(2));
   const crypto::SecretKey old(read_private_key(keys() / "operator.key"));
-  rotate_operator_key(keys());
+  rotate();
   const pb::Signed pardon = issue_pardon(wire::peek<pb::Certificate>(certificate()).value(), {}, old, {});
   const pb::Signed foreign = issue_pardon({}, {}, crypto::SecretKey({1}), {});
   EXPECT_THROW(
@@ -224,7 +241,7 @@ TEST_F(TheOperatorsFolder, KeepsAfterwardsOnlyWhatARetiredKeyHasSigned) {
 
 TEST_F(TheOperatorsFolder, OfALargeMeshSharesOnePublicKeyFileAndKeepsItsRoster) {
   run(star(210));
-  rotate_operator_key(keys());
+  rotate();
   EXPECT_EQ(fs::hard_link_count(keys() / "routers/r1/operator.pub"), 210);
   const DaemonConfig config = read_daemon_config(keys() / "routers/r209/tallyd.yaml");
   EXPECT_NE(read_roster(config.roster, config.router.operator_key), nullptr);

@@ -5,6 +5,8 @@
 #include <thread>
 
 #include "cli/incident/map.h"
+#include "cli/incident/panel.h"
+#include "wire/query.h"
 
 namespace tallymesh::incident {
 namespace {
@@ -12,7 +14,6 @@ namespace {
 constexpr Duration kTimeToSettle = 1s;
 constexpr Duration kTimeToSpread = limits::kDelta * 1s;  // for a verdict that is new, or takes the slow lane
 constexpr Duration kBetweenTries = 100ms;                // and as much more each time
-constexpr Duration kTimeToAdvertise = 500ms;             // that a link is down
 // While nothing changes.
 constexpr Duration kSupportLasts = 30s;
 constexpr Duration kDoubtLasts = 2s;
@@ -65,23 +66,6 @@ std::map<std::string, Names> askers_for(const Items& items, const Items& links, 
   return askers;
 }
 
-// If all that were heard may lie, they may have left verdicts out. A signer's own count shows that.
-void find_hidden_verdicts(const Accounts& accounts, Support& support) {
-  if (accounts.heard.size() > support.f) return;
-  for (Support::Signer& signer : support.signers) {
-    std::set<std::string_view> shown;
-    for (const Account& account : accounts.heard) {
-      for (const pb::Exclusion& one : account.status->exclusions()) {
-        if (one.verdict() == "congested") continue;
-        // Blame that cannot be checked is put to no signer, nor is a verdict that earlier ones have borne out.
-        if (is_blame(one.verdict()) || signer.holds.contains(one.id()) || support.bears_out(one.id()))
-          shown.insert(one.id());
-      }
-    }
-    signer.holds_more |= signer.exclusions > shown.size();
-  }
-}
-
 Items items_on(const std::optional<pb::Status>& map) {
   Items items;
   if (!map) return items;
@@ -97,39 +81,32 @@ Names routers_in(const std::string& item) {
   return words[0] == "congested" ? Names() : Names(words.begin() + 1, words.end());
 }
 
-bool has_word_of_most(const Accounts& accounts) {
-  std::set<std::string_view> routers;
-  for (const Account& account : accounts.heard) routers.insert(account.name);
-  for (const Support::Signer& signer : accounts.support.value().signers) routers.insert(signer.name);
-  return 2 * routers.size() > accounts.size_of_mesh();
-}
-
-// By the middle one of their settings, as an idle link takes it: see Liveness::deadline().
-Duration time_to_notice_a_cut(const Accounts& accounts) {
-  std::vector<Duration> claims;
-  for (const Account& account : accounts.heard) claims.emplace_back(account.status->dead_time_ms() * 1ms);
-  std::ranges::sort(claims);
-  const Duration dead_time = std::min(claims[claims.size() / 2], limits::kLongestDeadTime);
-  return std::max(limits::kIdleDeadTime, 2 * dead_time) + kTimeToAdvertise;
+// How many routers are to sign, beyond the nearest. At first a quorum, and as many more as may withhold their word. If
+// those hold more than was read before they signed, the next reading may have it, so they are asked only every other
+// try.
+size_t routers_to_poll(const Accounts& accounts, const Support& so_far, int tries) {
+  if (hears_a_quorum(accounts) || so_far.has_quorum || (so_far.reaches_most && tries % 2 == 0)) return 0;
+  const size_t f = accounts.most_liars();
+  return tries == 1 ? std::max(kManyRouters, quorum_of(accounts.size_of_mesh(), 0, f) + f) : Signatures::kEveryRouter;
 }
 
 }  // namespace
 
 Accounts& Briefing::read() {
   Accounts& accounts = inquiry_.gather();
-  if (subject_ != Of::kVerdicts) map_ = map_of(mesh(), accounts);
+  if (subject_ == Of::kLinks || subject_ == Of::kBoth) map_ = map_of(mesh(), accounts);
   return accounts;
 }
 
-// Blame without evidence is unproven whoever signs.
+// Blame without evidence is unproven whoever signs. But unless they hold it, it may stand in place of what they do.
 Briefing::Claims Briefing::claims_in(const Accounts& accounts) const {
   Claims claims;
   for (const std::string& item : items_on(map_)) claims[item] = kTimeToSettle;
   if (subject_ == Of::kLinks) return claims;
   for (const Account& account : accounts.heard) {
     for (const pb::Exclusion& one : account.status->exclusions()) {
-      if (!is_blame(one.verdict()) || accounts.scrutiny->standing(one.id()) >= Standing::kPardoned)
-        claims[one.id()] = std::max(claims[one.id()], time_for(one, *account.status));
+      const bool may_be_true = !is_blame(one.verdict()) || accounts.scrutiny->standing(one.id()) >= Standing::kPardoned;
+      claims[one.id()] = std::max(claims[one.id()], may_be_true ? time_for(one, *account.status) : 0s);
     }
   }
   return claims;
@@ -157,14 +134,6 @@ Accounts& Briefing::gather() {
   return accounts;
 }
 
-Accounts& Briefing::gather_for_good() {
-  const auto began = std::chrono::steady_clock::now();
-  Accounts& accounts = gather();
-  if (accounts.heard.empty() || accounts.may_be_behind() || has_word_of_most(accounts)) return accounts;
-  std::this_thread::sleep_until(began + time_to_notice_a_cut(accounts));
-  return gather();
-}
-
 // Those that came since the first try. Not one that may have replaced an earlier claim, as a conviction does an
 // accusation: to show neither would be true of no moment.
 Items Briefing::newcomers(const Claims& first, const Claims& claims) {
@@ -175,9 +144,21 @@ Items Briefing::newcomers(const Claims& first, const Claims& claims) {
   const auto is_vacated = [&](const std::string& router) { return vacated.contains(router); };
   Items items;
   for (const auto& [item, time] : claims) {
-    if (!first.contains(item) && std::ranges::none_of(routers_in(item), is_vacated)) items.insert(item);
+    if (time > 0s && !first.contains(item) && std::ranges::none_of(routers_in(item), is_vacated)) items.insert(item);
   }
   return items;
+}
+
+// With the operator's folder no pardon can be withheld. `congested` comes and goes too fast for most to hold the same.
+// If all that were heard may lie, a link that they wrongly call down shows that their map is not the mesh's.
+Shown Briefing::shown_in(const Claims& claims, const Accounts& accounts, const Support& support) const {
+  Shown shown{subject_ != Of::kLinks, subject_ == Of::kVerdictsAndOrders, map_ ? &*map_ : nullptr};
+  for (const auto& [item, time] : claims) {
+    const bool is_sure = support.has_folder && is_blame(item.substr(0, item.find(':')));
+    if (time > 0s && !is_sure && !wire::is_congested_item(item) && support.bears_out(item)) shown.facts.insert(item);
+  }
+  if (accounts.heard.size() <= support.f) shown.facts.merge(items_on(map_));
+  return shown;
 }
 
 // It waits only for what was there from the start, as in a busy mesh something is always spreading. False if anything
@@ -193,13 +174,17 @@ bool Briefing::find_support(Accounts& accounts) {
     for (const auto& [item, time] : claims) {
       if (!support.bears_out(item)) open.insert(item);
     }
-    const bool have_all_answered =
-        signatures.collect(askers_for(open, items_on(map_), accounts, tries == 1 ? 1 : support.f + 1), accounts,
-                           tries == 1 ? Signatures::Wait::kForMost : Signatures::Wait::kForAll);
+    for (const Support::Signer& signer : support.signers) {
+      if (signer.differs) open.insert(signer.lacks.begin(), signer.lacks.end());
+    }
+    const bool have_all_answered = signatures.collect(
+        askers_for(open, items_on(map_), accounts, tries == 1 ? 1 : support.f + 1), accounts,
+        tries == 1 ? Signatures::Wait::kForMost : Signatures::Wait::kForAll, routers_to_poll(accounts, support, tries));
     support = signatures.weigh(accounts);
-    if (subject_ != Of::kLinks) find_hidden_verdicts(accounts, support);
+    find_quorum(accounts, shown_in(claims, accounts, support), support);
     accounts.support = support;
-    Duration patience = support.may_lack_a_verdict() ? kTimeToSpread : support.may_be_behind() ? kTimeToSettle : 0s;
+    const bool is_disputed = support.may_lack_a_verdict() || (support.reaches_most && !support.has_quorum);
+    Duration patience = is_disputed ? kTimeToSpread : support.may_be_behind() ? kTimeToSettle : 0s;
     const Items later = newcomers(first, claims);
     for (const auto& [item, time] : claims) {
       if (!accounts.lacks_signers(item)) continue;
@@ -207,7 +192,7 @@ bool Briefing::find_support(Accounts& accounts) {
       if (later.contains(item) && !support.may_be_behind()) accounts.support->too_new.insert(item);
     }
     if (patience == 0s) return accounts.support->too_new.empty();
-    const bool is_cut_off = have_all_answered && !support.has_enough_signers();
+    const bool is_cut_off = have_all_answered && !(support.has_enough_signers() && support.reaches_most);
     if (tries > 1 && (is_cut_off || std::chrono::steady_clock::now() - began > patience)) return false;
     if (!is_cut_off) std::this_thread::sleep_for(tries * kBetweenTries);
     read();

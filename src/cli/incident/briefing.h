@@ -2,13 +2,14 @@
 // router that it asks first may be a liar or cut off. So it tries again for a while before it calls anything unproven.
 #pragma once
 
+#include "cli/incident/quorum.h"
 #include "cli/incident/signatures.h"
 
 namespace tallymesh::incident {
 
 class Briefing {
  public:
-  enum class Of : uint8_t { kVerdicts, kLinks, kBoth };
+  enum class Of : uint8_t { kVerdicts, kLinks, kBoth, kVerdictsAndOrders };
 
   Briefing(Mesh mesh, Of subject, Inquiry::Scope scope = {}) : inquiry_(std::move(mesh), scope), subject_(subject) {}
 
@@ -16,9 +17,6 @@ class Briefing {
   // With their support, if any router was heard. While nothing changes, that is asked for only now and then. Valid
   // until the next call.
   Accounts& gather();
-  // For an answer that is given only once. A site that has just been cut off still takes its links for up. So unless
-  // most of the mesh has been heard or has signed, this waits until they would have timed out, and looks again.
-  Accounts& gather_for_good();
   // With nothing signed.
   Accounts& read();
   void renew_trust() { inquiry_.renew_trust(); }
@@ -26,7 +24,7 @@ class Briefing {
   const std::optional<pb::Status>& map() const { return map_; }
 
  private:
-  // Each item that needs signers, with the time for which it may still be spreading.
+  // Each item that needs signers, with the time for which it may still be spreading. None is waited for if that is 0.
   using Claims = std::map<std::string, Duration>;
   struct Remembered {
     Names situation;
@@ -37,6 +35,7 @@ class Briefing {
   static Items newcomers(const Claims& first, const Claims& claims);
   Claims claims_in(const Accounts& accounts) const;
   Names situation_in(const Accounts& accounts) const;
+  Shown shown_in(const Claims& claims, const Accounts& accounts, const Support& support) const;
   bool find_support(Accounts& accounts);
 
   Inquiry inquiry_;

@@ -21,6 +21,7 @@ size_t routers_out_of_reach(const Accounts& accounts) {
 
 Coverage::Coverage(const Mesh& mesh, const Accounts& accounts, Of subject, const Names& everyone)
     : subject_(subject),
+      is_meant_as_whole_(mesh.is_meant_as_whole()),
       heard_(accounts.heard.size()),
       silent_(accounts.silent),
       nameless_(mesh.clashes()),
@@ -47,7 +48,12 @@ Coverage::Coverage(const Mesh& mesh, const Accounts& accounts, Of subject, const
   const size_t routers = accounts.size_of_mesh();
   out_of_reach_ = routers_out_of_reach(accounts);
   is_split_ = !cut_off_.empty() || (out_of_reach_ > 0 && heard_ + out_of_reach_ > routers);
-  not_asked_ = routers - std::min(routers, heard_ + silent_.size());
+  const auto is_no_convict = [&](const Silence& one) {
+    return !accounts.scrutiny || accounts.scrutiny->standing("convicted:" + one.router) != Standing::kProven;
+  };
+  const size_t asked =
+      heard_ - heard_convicts_.size() + revoked_.size() + std::ranges::count_if(silent_, is_no_convict);
+  not_asked_ = routers - std::min(routers, asked);
 }
 
 void Coverage::add_cut(const std::string& list, size_t left_out, const std::string& router) {
@@ -67,6 +73,8 @@ std::string Coverage::shortfall() const {
   if (subject_ == Of::kMesh) return "";
   if (!silent_.empty()) return "the answer is not complete: not every router answered";
   if (!heard_convicts_.empty()) return "the answer may be false: it rests on the word of a convict";
+  if (not_asked_ > 0 && is_meant_as_whole_)
+    return fmt::format("the answer is not complete: it lacks the word of {} of the mesh's routers", not_asked_);
   if (is_empty_ && (!convicted_.empty() || !revoked_.empty() || (subject_ == Of::kEveryRouter && not_asked_ > 0)))
     return "the answer is not complete: nothing was found, but not every router was heard";
   return has_gaps_ ? "the answer is not complete: nothing was found, but not all of that time is on record" : "";
@@ -75,6 +83,8 @@ std::string Coverage::shortfall() const {
 Names Coverage::caveats() const {
   Names all = nameless_;
   if (!silent_.empty()) all.push_back(silence_text(silent_));
+  if (not_asked_ > 0 && is_meant_as_whole_)
+    all.push_back(fmt::format("the mesh file lacks {} of the mesh's routers; use the latest", not_asked_));
   if (!cut_off_.empty()) all.push_back("cut off from most of the mesh: " + in_words(cut_off_));
   if (!convicted_.empty() && subject_ != Of::kMesh)
     all.push_back(fmt::format("the word of convicts is left out: {}", in_words(convicted_)));

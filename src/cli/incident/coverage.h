@@ -30,8 +30,10 @@ class Coverage {
   // Those whose word is left out: convicts, and those that are pardoned and still run with the old key.
   const Names& convicted() const { return convicted_; }
   const Names& revoked() const { return revoked_; }
-  // Whether all that were named have answered, each under a name of its own.
-  bool has_everyone() const { return silent_.empty() && nameless_.empty(); }
+  // How many of the mesh's routers were not named, without convicts.
+  size_t not_asked() const { return not_asked_; }
+  // Whether all of the mesh's routers have answered, each under a name of its own.
+  bool has_everyone() const { return silent_.empty() && nameless_.empty() && not_asked_ == 0; }
   // If not, the answer may not say "none", or show green, or exit with 0.
   bool is_complete() const { return shortfall().empty(); }
   // Why it is not complete, in a few words.
@@ -49,6 +51,7 @@ class Coverage {
   };
 
   Of subject_;
+  bool is_meant_as_whole_;
   size_t heard_;
   size_t not_asked_ = 0;
   size_t out_of_reach_ = 0;  // routers to which most of those heard have no way

@@ -140,37 +140,67 @@ class Roll {
     return missing_with(certified_links(issued_));
   }
 
+  // One that has been pardoned, and whose certificate nobody has, was retired.
+  Routers living(const verdict::Records& pardons) const {
+    const std::scoped_lock lock(mutex_);
+    const Plan plan = plan_with(may_all_lie_ ? certified_links(issued_) : Links());
+    Routers names = certificates_.empty() ? heard_ : plan.in_mesh;
+    const verdict::ExcludedSet pardoned(pardons, 0);
+    Routers alive;
+    for (const auto& [id, one] : plan.all) {
+      if (!pardoned.is_dead_key(one.id, one.generation)) alive.insert(one.name);
+    }
+    for (const auto& [key, pardon] : pardons) {
+      const verdict::Record::Party& subject = pardon.parties[0];
+      if (subject.generation > 0 && !alive.contains(subject.name)) names.erase(subject.name);
+    }
+    return names;
+  }
+
  private:
-  Names missing_with(Links more) const {
+  struct Plan {
+    Certificates all;
+    Links links;
+    Routers starts;   // those heard
+    Routers in_mesh;  // those that were removed are linked to nobody here
+  };
+
+  Plan plan_with(Links more) const {
     Certificates all = certificates_;
     all.insert(issued_.begin(), issued_.end());  // only into the gaps, as the folder may be ahead of the routers
     const Links shown_links = certified_links(certificates_);
     Links links = certified_links(all);
     links.insert(shown_links.begin(), shown_links.end());  // the folder takes none away
     links.merge(more);
-    const Routers shown = names_in(certificates_);
     const Routers known = names_in(all);
     Routers starts;
     std::ranges::set_intersection(heard_, known, std::inserter(starts, starts.end()));
-    Routers in_mesh;  // those that were removed are linked to nobody here
+    Routers in_mesh;
     for (const std::string& start : starts.empty() ? known : starts) take_all_from(start, links, in_mesh);
+    return {std::move(all), std::move(links), std::move(starts), std::move(in_mesh)};
+  }
+
+  Names missing_with(Links more) const {
+    const Plan plan = plan_with(std::move(more));
+    const Routers shown = names_in(certificates_);
+    const Routers known = names_in(plan.all);
     Routers taken = cleared_;
-    taken.insert(starts.begin(), starts.end());
+    taken.insert(plan.starts.begin(), plan.starts.end());
     // Beside a convict, it takes three others to convict one more, unless over f are compromised.
     const auto counts = [&](const std::string& one) { return !convicts_.contains(one); };
     // Without its certificate there is no telling how many are behind it. The folder's may not be the one installed:
     // it serves only for a suspect and those behind it, and only if it leaves no router unaccounted for.
     const bool folder_fits = std::ranges::all_of(
-        known, [&](const std::string& one) { return shown.contains(one) || in_mesh.contains(one); });
+        known, [&](const std::string& one) { return shown.contains(one) || plan.in_mesh.contains(one); });
     Routers bordering;
-    for (const auto& [near, far] : shown_links) bordering.insert(far);
+    for (const auto& [near, far] : certified_links(certificates_)) bordering.insert(far);
     const auto is_unknown = [&](const std::string& one) {
       if (shown.contains(one)) return false;
       return !known.contains(one) || !folder_fits || (bordering.contains(one) && !suspects_.contains(one));
     };
     Names missing;
-    for (const std::string& name : in_mesh) {
-      const Names group = take_all_from(name, links, taken);
+    for (const std::string& name : plan.in_mesh) {
+      const Names group = take_all_from(name, plan.links, taken);
       if (std::ranges::count_if(group, counts) >= kSmallestPartition || std::ranges::any_of(group, is_unknown))
         missing.insert(missing.end(), group.begin(), group.end());
     }
@@ -189,6 +219,13 @@ class Roll {
   Routers answered_;
   Routers cleared_;  // those of them that hold no other conviction, or are suspects
 };
+
+void ask_for_certificates(const Mesh& routers, Roll& roll) {
+  routers.ask([&](const Contact& router) {
+    roll.add_certificates(router.client.call({{"command", "certificates"}}).at("certificates"));
+    return Json();
+  });
+}
 
 // For as long as answers are missing, and new ones keep coming. False if the router had no turn for it.
 bool muster(const Contact& router, Roll& roll, bool may_wait) {
@@ -247,6 +284,26 @@ verdict::Records pardons_shown_by(const Mesh& mesh, const std::optional<wire::Op
   return pardons;
 }
 
+Routers routers_of_mesh(const Mesh& mesh, const Accounts& accounts) {
+  Names few;
+  for (const Account& account : accounts.heard) {
+    if (few.size() <= accounts.most_liars()) few.push_back(account.name);
+  }
+  const Scrutiny& scrutiny = *accounts.scrutiny;
+  verdict::Records pardons = pardons_shown_by(mesh.only(few), scrutiny.key);
+  if (scrutiny.key)
+    pardons.merge(verdict::Records(Credentials(*scrutiny.key, mesh.operator_key().parent_path()).pardons()));
+  Roll roll(accounts, pardons, {});
+  ask_for_certificates(mesh.only(few), roll);
+  Routers names = roll.living(pardons);
+  std::erase_if(names, [&](const std::string& name) {
+    const std::string id = "convicted:" + name;
+    if (!scrutiny.key) return std::ranges::all_of(accounts.heard, [&](const Account& one) { return one.holds(id); });
+    return scrutiny.standing(id) == Standing::kProven || scrutiny.awaits_pardon(id);
+  });
+  return names;
+}
+
 // Each muster is work for the whole mesh. So f + 1 routers call one, of which one is correct, and then only those that
 // are cut off from them. In a large mesh one of them tries alone first.
 Names out_of_touch(const Mesh& mesh, const Accounts& accounts, const verdict::Records& pardons,
@@ -260,10 +317,7 @@ Names out_of_touch(const Mesh& mesh, const Accounts& accounts, const verdict::Re
     Names few;
     while (!callers.empty() && few.size() <= accounts.most_liars())
       few.push_back(callers.extract(callers.begin()).value());
-    mesh.only(few).ask([&](const Contact& router) {
-      roll.add_certificates(router.client.call({{"command", "certificates"}}).at("certificates"));
-      return Json();
-    });
+    ask_for_certificates(mesh.only(few), roll);
     if (roll.missing().empty()) break;
     const auto call = [&](const Names& routers) {
       const Answers all = mesh.only(routers).ask(

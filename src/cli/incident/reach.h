@@ -16,6 +16,9 @@ Names take_all_from(const std::string& start, const Links& links, std::set<std::
 // One router may show them, as the others may be the liars. Without the operator's key, each is taken on trust.
 verdict::Records pardons_shown_by(const Mesh& mesh, const std::optional<wire::OperatorKey>& key);
 
+// By the certificates that the routers show, and those of the operator's folder. Without convicts and revoked keys.
+std::set<std::string> routers_of_mesh(const Mesh& mesh, const Accounts& accounts);
+
 // The routers that were not heard, and have not signed that they hold no conviction but of the `suspects`. Any answer
 // will do from those. A router or two that are down do not count: they must be linked, and three without the convicts
 // among them, or include one whose certificate neither the routers nor the operator's folder have.

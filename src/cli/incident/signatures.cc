@@ -13,20 +13,34 @@
 namespace tallymesh::incident {
 namespace {
 
-constexpr Duration kWaitForAnswers = 1s;     // once the query has left
+constexpr Duration kWaitForAnswers = 1s;     // since the query left, or the last came
 constexpr Duration kWaitForTheLast = 200ms;  // then most of them will do, at the first try
 constexpr Duration kQuerySpacing = 500ms;    // at a router that is asked all the time
 constexpr size_t kMostQueries = 8;           // that a router sends at once
 constexpr size_t kRoomForOtherTools = 512;   // bytes of a query, for the challenges of those that ask the same
 constexpr size_t kFewItems = 128;            // that fit one query as they are
-constexpr size_t kMostAnswers = 2 * limits::kHighestF + 1;
+constexpr size_t kLongestWideQuery = 1024;   // bytes of items that go to most of the mesh
+constexpr size_t kMostAnswers = 2 * limits::kHighestF + 1;  // unless more routers are asked for
+constexpr Duration kTimePerRouter = 25ms;                   // that it takes to ask them all along one chain of relays
+constexpr Duration kLongestPoll = 30s;
+
+size_t bytes_in_query(const std::string& item) { return item.size() + 3; }
+
+// Proven blame goes first, so that nothing which is made up crowds it out.
+Names gravest_of(Names items, const Scrutiny& scrutiny) {
+  std::stable_partition(items.begin(), items.end(),
+                        [&](const std::string& id) { return scrutiny.standing(id) == Standing::kProven; });
+  size_t bytes = 0;
+  std::erase_if(items, [&](const std::string& item) { return (bytes += bytes_in_query(item)) > kLongestWideQuery; });
+  return items;
+}
 
 // Always one, even without items. What does not fit stays unproven.
 std::vector<Names> in_queries(const Names& items) {
   std::vector<Names> queries(1);
   size_t bytes = 0;
   for (const std::string& item : items) {
-    const size_t size = item.size() + 3;
+    const size_t size = bytes_in_query(item);
     if (bytes + size > wire::kLargestQuery - kRoomForOtherTools || queries.back().size() == wire::kMostQueryItems) {
       if (queries.size() == kMostQueries) break;
       queries.emplace_back();
@@ -43,10 +57,12 @@ std::optional<wire::Certificate> certified(const pb::Signed& envelope, const std
   return certificate && (!key || certificate->is_signed_by(*key)) ? certificate : std::nullopt;
 }
 
+using Convictions = std::map<RouterId, const Scrutiny::Case*>;
+
 // The evidence of each conviction that a router shows as in force, by its convict. Not that which is forged,
 // or given under another name.
-std::map<RouterId, const Scrutiny::Case*> convictions_shown(const Accounts& accounts) {
-  std::map<RouterId, const Scrutiny::Case*> found;
+Convictions convictions_shown(const Accounts& accounts) {
+  Convictions found;
   for (const auto& [id, one] : accounts.scrutiny->cases) {
     const Proof& proof = *one.proofs.at(0);
     const auto holds_it = [&id = id](const Account& account) { return account.holds(id); };
@@ -69,9 +85,29 @@ std::map<RouterId, std::optional<uint32_t>> convicts_in(const pb::Holding& says)
   return convicts;
 }
 
+// A signer lists its convictions, whether the asker has put them to it or not. Returns those that are not shown.
+std::vector<RouterId> weigh_convictions(const Convictions& shown, Support::Signer& signer) {
+  auto convicts = convicts_in(signer.says);
+  for (const auto& [router, one] : shown) {
+    const std::vector<verdict::Record::Party>& blamed = one->proofs[0]->blamed;
+    const std::string item = verdict::exclusion_id("convicted", blamed);
+    signer.lacks.insert(item);
+    const auto said = convicts.find(router);
+    if (said == convicts.end()) continue;
+    // Each conviction of one router is the same item.
+    const uint32_t generation = said->second.value_or(blamed[0].generation);
+    generation == blamed[0].generation ? void(signer.holds.insert(item)) : void(signer.holds.erase(item));
+    if (generation <= blamed[0].generation) convicts.erase(said);
+  }
+  signer.holds_more = !convicts.empty();
+  std::vector<RouterId> more;
+  more.reserve(convicts.size());
+  for (const auto& [router, generation] : convicts) more.push_back(router);
+  return more;
+}
+
 // Null unless this key of that router stands convicted.
-const Proof* conviction_of(RouterId router, uint32_t generation, const Accounts& accounts) {
-  const auto shown = convictions_shown(accounts);
+const Proof* conviction_of(RouterId router, uint32_t generation, const Convictions& shown, const Accounts& accounts) {
   const auto found = shown.find(router);
   if (found == shown.end()) return nullptr;
   const Scrutiny::Case& one = *found->second;
@@ -81,7 +117,8 @@ const Proof* conviction_of(RouterId router, uint32_t generation, const Accounts&
 
 // The latest that a router asked has, or else the one in the evidence against it.
 std::optional<wire::Certificate> certificate_of_convict(RouterId router, const Mesh& mesh, const Accounts& accounts) {
-  const Proof* proof = conviction_of(router, 0, accounts);
+  const Convictions shown = convictions_shown(accounts);
+  const Proof* proof = conviction_of(router, 0, shown, accounts);
   if (!proof) return std::nullopt;
   std::vector<pb::Signed> envelopes;
   for (const pb::Accusation& accusation : proof->record.message->finding().accusations())
@@ -96,7 +133,7 @@ std::optional<wire::Certificate> certificate_of_convict(RouterId router, const M
     const auto one = certified(envelope, accounts.scrutiny->key);
     if (one && one->id == router && (!latest || latest->serial < one->serial)) latest = one;
   }
-  return latest && conviction_of(router, latest->generation, accounts) ? latest : std::nullopt;
+  return latest && conviction_of(router, latest->generation, shown, accounts) ? latest : std::nullopt;
 }
 
 // The operator's folder may have a later one than a router shows.
@@ -108,31 +145,19 @@ wire::Certificate latest_for(const wire::Certificate& shown, const Mesh& mesh, c
   return shown;
 }
 
-// The other half of an even split may hold verdicts of its own.
-bool hears_only_half(const Accounts& accounts, size_t signers) {
-  return std::ranges::all_of(accounts.heard, [&](const Account& one) {
-    return 2 * std::max({one.partition(), accounts.heard.size(), signers}) <= one.status->mesh_routers();
-  });
-}
-
-// One that was not heard is taken to be where the others are.
-bool is_cut_off(const std::string& signer, const Accounts& accounts) {
-  const auto own = std::ranges::find(accounts.heard, signer, &Account::name);
-  return own != accounts.heard.end() ? own->is_cut_off() : std::ranges::all_of(accounts.heard, &Account::is_cut_off);
-}
-
 }  // namespace
 
 struct Signatures::Question {
   uint64_t challenge = 0;
-  std::optional<std::chrono::steady_clock::time_point> sent;
+  size_t most_answers = 0;
+  std::optional<std::chrono::steady_clock::time_point> news;  // that it has left, or of an answer
   size_t asked = 0;
   size_t answers = 0;
 
-  bool is_answered() const { return sent && answers >= asked; }
+  bool is_answered() const { return news && answers >= asked; }
   bool has_had_its_time(Wait wait) const {
     const bool will_do = wait == Wait::kForMost && 2 * answers > asked;
-    return sent && std::chrono::steady_clock::now() - *sent > (will_do ? kWaitForTheLast : kWaitForAnswers);
+    return news && std::chrono::steady_clock::now() - *news > (will_do ? kWaitForTheLast : kWaitForAnswers);
   }
 };
 
@@ -155,34 +180,50 @@ Names Signatures::in_runs(const Names& items) {
   return fewer;
 }
 
-bool Signatures::collect(const std::map<std::string, Names>& items_by_asker, const Accounts& accounts, Wait wait) {
+std::vector<Signatures::Query> Signatures::queries_for(const Names& items, const Accounts& accounts, Wait wait,
+                                                       size_t routers) {
+  std::vector<Query> queries;
+  if (routers > 0) queries.push_back({gravest_of(items, *accounts.scrutiny), routers});
+  if (routers > 0 && queries[0].items.size() == items.size()) return queries;
+  for (Names& part : in_queries(wait == Wait::kForMost && items.size() > kFewItems ? in_runs(items) : items))
+    queries.push_back({std::move(part)});
+  return queries;
+}
+
+bool Signatures::collect(const std::map<std::string, Names>& items_by_asker, const Accounts& accounts, Wait wait,
+                         size_t routers) {
   Names askers;
-  std::map<std::string, Names> asked;
-  for (const auto& [asker, items] : items_by_asker) {
-    askers.push_back(asker);
-    asked[asker] = wait == Wait::kForMost && items.size() > kFewItems ? in_runs(items) : items;
-  }
-  const Answers all = mesh_.only(askers).ask([&](const Contact& asker) {
-    return Json(ask(asker.client, asked.at(asker.name), accounts.scrutiny->key, wait));
-  });
+  std::map<std::string, std::vector<Query>> queries;
+  for (const auto& [asker, items] : items_by_asker)
+    queries[askers.emplace_back(asker)] = queries_for(items, accounts, wait, routers);
+  const Answers all = mesh_.only(askers).ask(
+      [&](const Contact& asker) { return Json(ask(asker.client, queries.at(asker.name), accounts, wait)); });
   return std::ranges::all_of(all.answers, [](const Answers::Answer& one) { return one.reply == true; });
 }
 
-bool Signatures::ask(const ControlClient& client, const Names& items, const std::optional<wire::OperatorKey>& key,
+// A query to many routers may wait for another tool's to leave, and then takes as long itself.
+bool Signatures::ask(const ControlClient& client, const std::vector<Query>& queries, const Accounts& accounts,
                      Wait wait) {
   std::vector<Question> open;
-  for (const Names& part : in_queries(items)) {
-    const uint64_t challenge = open.emplace_back().challenge = load<uint64_t>(fresh_secret().data());
-    client.call({{"command", "canvass"}, {"challenge", challenge}, {"items", part}});
+  for (const auto& [items, routers] : queries) {
+    const auto challenge = load<uint64_t>(fresh_secret().data());
+    open.push_back({challenge, std::max(routers, kMostAnswers)});
+    client.call({{"command", "canvass"}, {"challenge", challenge}, {"items", items}, {"routers", routers}});
   }
-  const auto deadline = std::chrono::steady_clock::now() + kWaitForAnswers + kQuerySpacing * open.size();
+  const size_t routers = queries[0].routers == 0 ? 0 : accounts.size_of_mesh();
+  const Duration longest_poll = std::min<Duration>(kTimePerRouter * routers, kLongestPoll);
+  const auto leaves_by =
+      std::chrono::steady_clock::now() + kWaitForAnswers + kQuerySpacing * open.size() + longest_poll;
+  const auto ends_by = leaves_by + longest_poll + kWaitForAnswers;
   bool has_all = true;
   for (Duration pause = 1ms; !open.empty(); pause = std::min<Duration>(pause * 3 / 2, 25ms)) {
     std::this_thread::sleep_for(pause);
     std::erase_if(open, [&](Question& question) {
-      const bool is_last =
-          question.sent ? question.has_had_its_time(wait) : std::chrono::steady_clock::now() > deadline;
-      read_on(client, question, key);
+      const size_t answers = question.answers;
+      const bool is_overdue = std::chrono::steady_clock::now() > (question.news ? ends_by : leaves_by);
+      const bool was_quiet = question.has_had_its_time(wait);
+      read_on(client, question, accounts.scrutiny->key);
+      const bool is_last = is_overdue || (was_quiet && question.answers == answers);
       has_all &= question.is_answered() || !is_last;
       return question.is_answered() || is_last;
     });
@@ -195,24 +236,27 @@ void Signatures::read_on(const ControlClient& client, Question& question, const 
   const Json reply =
       client.call({{"command", "canvass"}, {"challenge", question.challenge}, {"since", question.answers}});
   if (!reply.contains("query")) return;
-  if (!question.sent) question.sent = std::chrono::steady_clock::now();
+  if (!question.news) question.news = std::chrono::steady_clock::now();
   question.asked = reply.at("asked");
   const std::string bytes = from_hex(reply.at("query").get<std::string>()).value_or("");
   const auto query = wire::read_query(as_bytes(bytes));
   if (!query || std::ranges::count(query->challenges(), question.challenge) == 0)
     throw ControlError("it answers another question");
   for (const Json& answer : reply.at("answers")) {
+    if (++question.answers > question.most_answers) throw ControlError("it shows too many answers");
     const auto certificate = certified(signed_in(answer.at("certificate")), key);
-    const auto says =
-        certificate ? wire::open_holding(signed_in(answer.at("holding")), *certificate, as_bytes(bytes)) : std::nullopt;
-    if (!says || ++question.answers > kMostAnswers) throw ControlError("it shows a false answer");
+    if (!certificate) continue;  // it may be of a later operator.pub than the one at hand
+    const auto says = wire::open_holding(signed_in(answer.at("holding")), *certificate, as_bytes(bytes));
+    if (!says) throw ControlError("it shows a false answer");
+    question.news = std::chrono::steady_clock::now();
     const std::scoped_lock lock(mutex_);
     Signer& signer = signers_[{certificate->id, certificate->generation}];
     if (signer.certificate.serial <= certificate->serial) signer.certificate = *certificate;
     if (signer.latest.time_ms() <= says->time_ms()) signer.latest = *says;
     for (int item = 0; item < query->items_size(); ++item) {
-      if (!wire::holds(*says, item)) continue;
       const auto run = runs_.find(query->items(item));
+      if (run == runs_.end()) signer.asked.insert(query->items(item));
+      if (!wire::holds(*says, item)) continue;
       run == runs_.end() ? void(signer.holds.insert(query->items(item)))
                          : signer.holds.insert(run->second.begin(), run->second.end());
     }
@@ -273,32 +317,24 @@ Support Signatures::weigh(const Accounts& accounts) {
   support.is_checked = accounts.scrutiny->key.has_value();
   support.has_folder = support.is_checked && is_directory(mesh_.operator_key().parent_path() / "routers", denied);
   weigh_keys(accounts, support);
-  std::erase_if(signers_, [&](const auto& one) { return conviction_of(one.first.first, one.first.second, accounts); });
-  const bool is_half = hears_only_half(accounts, signers_.size());
-  const auto shown = convictions_shown(accounts);
+  const Convictions shown = convictions_shown(accounts);
+  std::erase_if(signers_,
+                [&](const auto& one) { return conviction_of(one.first.first, one.first.second, shown, accounts); });
   std::map<RouterId, size_t> not_shown;  // convictions, with the number of their signers
   for (auto one = signers_.begin(); one != signers_.end(); ++one) {
-    const auto& [certificate, latest, holds] = one->second;
+    const auto& [certificate, latest, holds, asked] = one->second;
     if (const auto next = std::next(one); next != signers_.end() && next->first.first == certificate.id) continue;
     const double as_of = static_cast<double>(std::min<uint64_t>(latest.time_ms(), uint64_t{UINT32_MAX} * 1000)) / 1000;
-    support.signers.push_back({certificate.name, number(certificate.id), as_of, holds});
-    support.signers.back().exclusions = latest.exclusions();
-    support.signers.back().is_cut_off = is_half || is_cut_off(certificate.name, accounts);
-    for (const auto& [router, said] : convicts_in(latest)) {
-      if (shown.contains(router)) {
-        const std::vector<verdict::Record::Party>& blamed = shown.at(router)->proofs[0]->blamed;
-        const uint32_t generation = said.value_or(blamed[0].generation);
-        // Each conviction of one router is the same item, and the asker may have left that out of its query.
-        Items& held = support.signers.back().holds;
-        const std::string item = verdict::exclusion_id("convicted", blamed);
-        generation == blamed[0].generation ? void(held.insert(item)) : void(held.erase(item));
-        if (generation <= blamed[0].generation) continue;
-      }
-      ++not_shown[router];
-      support.signers.back().holds_more = true;
-    }
+    support.signers.push_back({certificate.name, number(certificate.id), as_of, holds, asked, latest});
+    for (const RouterId router : weigh_convictions(shown, support.signers.back())) ++not_shown[router];
   }
   std::ranges::sort(support.signers, {}, &Support::Signer::name);
+  for (Support::Signer& signer : support.signers) {
+    for (const std::string& item : signer.holds) {
+      support.holders[item].push_back(signer.name);
+      signer.lacks.erase(item);
+    }
+  }
   const bool is_small = support.signers.size() <= support.f && are_all_but_convicts(accounts);
   support.needed = is_small ? support.signers.size() : support.f + 1;
   for (const auto& [router, signers] : not_shown) {

@@ -11,8 +11,10 @@ class Signatures {
   explicit Signatures(Mesh mesh) : mesh_(std::move(mesh)) {}
 
   enum class Wait : uint8_t { kForMost, kForAll };
-  // Has each of these routers put its items to those nearest to it. False if any that they asked has not answered.
-  bool collect(const std::map<std::string, Names>& items_by_asker, const Accounts& accounts, Wait wait);
+  static constexpr size_t kEveryRouter = number(kAnyRouter);
+  // Has each of these routers put its items to the 2f + 1 nearest to it, and the gravest to so many `routers`. False if
+  // any that they asked has not answered.
+  bool collect(const std::map<std::string, Names>& items_by_asker, const Accounts& accounts, Wait wait, size_t routers);
   // Of all that have been collected.
   Support weigh(const Accounts& accounts);
 
@@ -21,11 +23,17 @@ class Signatures {
     wire::Certificate certificate;
     pb::Holding latest;
     Items holds;
+    Items asked;  // one by one
+  };
+  struct Query {
+    Names items;
+    size_t routers = 0;
   };
   struct Question;
 
   Names in_runs(const Names& items);
-  bool ask(const ControlClient& client, const Names& items, const std::optional<wire::OperatorKey>& key, Wait wait);
+  std::vector<Query> queries_for(const Names& items, const Accounts& accounts, Wait wait, size_t routers);
+  bool ask(const ControlClient& client, const std::vector<Query>& queries, const Accounts& accounts, Wait wait);
   void read_on(const ControlClient& client, Question& question, const std::optional<wire::OperatorKey>& key);
   void weigh_keys(const Accounts& accounts, Support& support);
   bool are_all_but_convicts(const Accounts& accounts) const;

@@ -16,19 +16,15 @@ std::string date_text(double unix_seconds) {
 }
 
 std::string signers_text(const Support& support) {
-  Items borne_out;
-  for (const Support::Signer& signer : support.signers) {
-    std::ranges::copy_if(signer.holds, std::inserter(borne_out, borne_out.end()),
-                         [&](const std::string& item) { return support.bears_out(item); });
-  }
+  const double as_of = support.as_of();
+  const auto is_borne_out = [&](const std::string& item) { return support.bears_out(item); };
   Names names;
   for (const Support::Signer& signer : support.signers) {
     std::string& name = names.emplace_back(signer.name);
-    if (!std::ranges::includes(signer.holds, borne_out)) name += " (in part)";
-    if (std::abs(signer.as_of - support.as_of()) > kSameMoment)
-      name += fmt::format(" (at {})", date_text(signer.as_of));
+    if (std::ranges::any_of(signer.lacks, is_borne_out)) name += " (in part)";
+    if (std::abs(signer.as_of - as_of) > kSameMoment) name += fmt::format(" (at {})", date_text(signer.as_of));
   }
-  return fmt::format("{}, as of {}", in_words(names, kMostSignersNamed), date_text(support.as_of()));
+  return fmt::format("{}, as of {}", in_words(names, kMostSignersNamed), date_text(as_of));
 }
 
 }  // namespace
@@ -36,14 +32,6 @@ std::string signers_text(const Support& support) {
 bool Support::may_lack_a_verdict() const {
   const size_t dissenters = std::ranges::count_if(signers, &Signer::holds_more);
   return !missed.empty() || (dissenters > 0 && signers.size() - dissenters < needed);
-}
-
-Names Support::holders_of(const std::string& item) const {
-  Names names;
-  for (const Signer& signer : signers) {
-    if (signer.holds.contains(item)) names.push_back(signer.name);
-  }
-  return names;
 }
 
 double Support::as_of() const {
@@ -67,19 +55,26 @@ std::string Support::text() const {
     return fmt::format("This answer may be behind: of {}, fewer than {} sign that it lacks no verdict.",
                        signers_text(*this), needed);
   }
-  if (is_cut_off()) {
-    return fmt::format("This answer may be behind: it is held by {}, but too few of them reach most of the mesh.",
-                       signers_text(*this));
+  if (!reaches_most) {
+    return fmt::format(
+        "This answer may be behind: it is held only by {}, and it takes {} routers to speak for the mesh.",
+        signers_text(*this), quorum);
+  }
+  if (!has_quorum) {
+    return fmt::format(
+        "This answer may be behind: of {}, some hold otherwise. {} routers agree, and it takes {} to speak for the "
+        "mesh.",
+        signers_text(*this), agreeing, quorum);
   }
   return fmt::format("Held by {}, with f = {}.{}", signers_text(*this), f,
                      is_checked ? "" : " Their keys are not checked, as operator.pub is not at hand.");
 }
 
 std::string Support::shortfall(const std::string& item) const {
-  const Names holders = holders_of(item);
-  if (holders.empty()) return "no router has signed that it holds that now";
+  const Names names = holders_of(item);
+  if (names.empty()) return "no router has signed that it holds that now";
   return fmt::format("only {} signed that it holds that now, and it takes {} routers",
-                     holders.size() == 1 ? holders[0] : "each of " + in_words(holders), needed);
+                     names.size() == 1 ? names[0] : "each of " + in_words(names), needed);
 }
 
 Json Support::json() const {
@@ -89,6 +84,8 @@ Json Support::json() const {
   return {{"signed_by", rows},
           {"as_of", signers.empty() ? Json() : Json(as_of())},
           {"f", f},
+          {"quorum", quorum},
+          {"agreeing", agreeing},
           {"keys_checked", is_checked},
           {"may_be_behind", may_be_behind()},
           {"missed_convictions", missed}};

@@ -448,7 +448,7 @@ def catches_up_before_it_answers(r):
 @promise(28)
 def confirmed_pardon_lasts(r):
     for request in r.requests("alone after pardon"):
-        held, confirmed = loaded(r, request), r.requests("pardon")[0]["status"] == 0
+        held, confirmed = loaded(r, request), "1 of 1 routers took the pardon" in r.requests("pardon")[0]["out"]
         yield confirmed and bool(held) and f"convicted:{request['pardoned']}" not in held, f"{request['routers'][0]} holds {held}"
 
 

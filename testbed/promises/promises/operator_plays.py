@@ -271,6 +271,7 @@ def rotate(m: Mesh) -> None:
         shutil.copy(m.folder / "mesh/operator.pub", m.etc(router))
         m.send(signal.SIGHUP, router)
         time.sleep(0.5)
+    expect(m, 93, ["a"], "key confirm --keys mesh")
     expect(m, 93, [], "--key mesh/operator.pub before/convicted_p1.evidence", program="tally-verify")
     expect(m, 93, [], "avoid p2 --keys stolen --out stolen.order")
     expect(m, 93, ["a"], "order stolen.order", "refused")

@@ -283,7 +283,7 @@ def stale(m):
         with m.partition("z"):
             hold(m.crashed("z", disk="old"), 0.5)
             time.sleep(2)
-            pardoned = m.ask("pardon", ["z"], "pardon", "p1", "--keys", "mesh", pardoned="p1")["status"] == 0
+            pardoned = "is pardoned" in m.ask("pardon", ["z"], "pardon", "p1", "--keys", "mesh", pardoned="p1")["out"]
         time.sleep(3)
         if pardoned:
             come_back_clean(m, "p1")

@@ -1,0 +1,75 @@
+"""A pardon or a new operator's key is done only once every router has signed that it has it."""
+import json
+import shutil
+import signal
+
+from labs import tally, wait_until
+from plain_mesh import ask
+from small_mesh import SmallMesh, mesh  # noqa: F401
+
+
+def test_a_pardon_names_the_routers_that_it_has_not_reached(mesh: SmallMesh) -> None:
+    mesh.plant("x")
+    mesh.await_blame("convicted:x", at="abcdey")
+    mesh.processes["y"].send_signal(signal.SIGSTOP)  # e hangs off it
+    said = tally("pardon", "x", "--keys", mesh.keys, *mesh.sockets("d"), check=False)
+    assert said.returncode == 3 and "not confirmed at e and y: there the old key of x may still live" in said.stderr
+    assert "x is pardoned: its old key is dead" not in said.stdout and "It rejoins with its new key" in said.stdout
+    again = ["pardon", "--file", mesh.keys / "pardons/x-2.pardon", "--despite-partition"]
+    said = tally(*again, *mesh.sockets(*"de"), check=False)
+    assert said.returncode == 3 and "not confirmed at y:" in said.stderr
+    mesh.processes["y"].send_signal(signal.SIGCONT)
+    wait_until(lambda: tally(*again, *mesh.sockets("d"), check=False).returncode == 0)
+    assert not mesh.blamed("y")
+
+
+def test_a_router_that_only_says_that_it_took_a_pardon_does_not_confirm_it(mesh: SmallMesh) -> None:
+    ruling = json.loads(tally("keygen", "--lift", "x", "--out", mesh.keys, "--json").stdout)["pardon"]
+    swallows = mesh.liar("a", lambda request, reply: None)
+    swallows.RequestHandlerClass = swallowing_pardons(mesh, swallows.RequestHandlerClass)
+    said = tally("pardon", "--file", ruling, *mesh.sockets(swallows), check=False)
+    assert said.returncode == 3 and "not confirmed at a, b, c, d, e, x and y:" in said.stderr
+    tally("pardon", "--file", ruling, *mesh.sockets("c"))
+
+
+def swallowing_pardons(mesh: SmallMesh, handler: type) -> type:
+    class Swallowing(handler):
+        def handle(self) -> None:
+            request = json.loads(self.rfile.readline())
+            reply = {} if request["command"] == "pardon" else ask(mesh.socket("a"), **request)
+            self.wfile.write(json.dumps(reply).encode() + b"\n")
+
+    return Swallowing
+
+
+def hand_out(mesh: SmallMesh, names: str) -> None:
+    for name in names:
+        shutil.copy(mesh.keys / "operator.pub", mesh.folder / name)
+        assert ask(mesh.socket(name), "reload") == {}
+
+
+def test_after_a_rotation_the_folder_signs_nothing_until_every_router_has_the_key(mesh: SmallMesh) -> None:
+    mesh.plant("x")
+    mesh.await_blame("convicted:x", at="abcdey")
+    tally("key", "rotate", *mesh.sockets(*"abc"))
+    hand_out(mesh, "abcd")
+    notes = (mesh.keys / "signed").read_text()
+    for words in (["key", "confirm"], ["avoid", "b"], ["pardon", "x"]):
+        said = tally(*words, *mesh.sockets("a"), check=False)
+        assert said.returncode == 3 and "the operator's new key is not confirmed at e and y," in said.stderr, words
+    for words in (["keygen", "--replace", "d", "--out", mesh.keys], ["avoid", "b", "--out", mesh.folder / "order"]):
+        said = tally(*words, check=False)
+        assert said.returncode == 2 and "tally key confirm" in said.stderr, words
+    assert (mesh.keys / "signed").read_text() == notes
+    hand_out(mesh, "ey")  # the convict has no say
+    tally("avoid", "b", *mesh.sockets("a"))
+    tally("keygen", "--replace", "d", "--out", mesh.keys)
+
+
+def test_the_operator_may_sign_although_a_router_lacks_the_key(mesh: SmallMesh) -> None:
+    tally("key", "rotate", *mesh.sockets(*"abc"))
+    hand_out(mesh, "abcdxy")
+    mesh.kill("e")
+    assert "not confirmed at e," in tally("key", "confirm", *mesh.sockets("a"), check=False).stderr
+    tally("key", "confirm", "--despite-partition")
+    tally("avoid", "b", "--out", mesh.folder / "order")
