@@ -12,7 +12,7 @@ namespace {
 using Recording = std::map<std::string, std::string>;
 
 Recording recorded_for(int version) {
-  const std::map<int, Recording> all{{8,
+  const std::map<int, Recording> all{{9,
                                       {{"arrived", "6823ad3e32b41847"},
                                        {"packets", "99d43145f8dc33a2"},
                                        {"report", "ddd7333f69090bc3"},

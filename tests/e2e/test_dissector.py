@@ -11,7 +11,7 @@ import pytest
 
 ROOT = Path(__file__).parents[2]
 BIN = Path(os.environ.get("TALLYMESH_BIN", ROOT / "build" / "bin"))
-BETWEEN_ROUTERS = "(tallymesh.type == 0x81 || tallymesh.type == 0x82)"
+BETWEEN_ROUTERS = "(tallymesh.type == 0x91 || tallymesh.type == 0x92)"
 RAW_IP = 101
 SCENARIO = """
 topology:
@@ -106,7 +106,7 @@ def test_declarations_and_summaries_show_their_segments():
     summary = part(15, part(1, part(1, part(1, b"\x01\x02\x03"))))
     chunk = bytes(4) + b"".join(bytes([len(message)]) + message for message in (declaration, summary))
     footer = b"\x02" + bytes(6)
-    datagram = b"\x82" + bytes(8) + chunk + footer + struct.pack("<H", len(footer)) + bytes(12)
+    datagram = b"\x92" + bytes(8) + chunk + footer + struct.pack("<H", len(footer)) + bytes(12)
     rows = dissect(as_capture([datagram]), "tallymesh", "tallymesh.verdict", "tallymesh.segment")
     assert rows == [[["unstable"], ["7>*>9", "1>2>3"]]]
 
@@ -174,7 +174,7 @@ def test_the_packets_of_a_train_are_read_from_its_joined_pieces(tmp_path):
 
 def sealed(kind, content):
     """From router 7, with the shortest footer."""
-    return b"\x82\x07\0" + bytes(6) + content + struct.pack("<B6xH12x", kind, 7)
+    return b"\x92\x07\0" + bytes(6) + content + struct.pack("<B6xH12x", kind, 7)
 
 
 # The bytes of this test and the next are those of tests/core/short_forms_test.cc.

@@ -11,7 +11,7 @@ LINKS = {"a-p": 1, "a-r": 2, "p-m": 1, "r-m": 1, "m-q": 1, "m-s": 1, "q-z": 1, "
 def test_the_version_names_the_protocol_and_the_features():
     for program, features in (("tallyd", "none"), ("tallyd-next", "trial")):
         said = subprocess.check_output([BIN / program, "--version"], text=True)
-        assert said.endswith(f"\nprotocol 8, features: {features}\n")
+        assert said.endswith(f"\nprotocol 9, features: {features}\n")
 
 
 def replace(mesh, name, program):

@@ -5,7 +5,7 @@
 --   tallymesh.route == 7 && tallymesh.missing             reports of loss on routes through router 7
 local tallymesh = Proto("tallymesh", "Tallymesh")
 
-local PORT, GREETING, SEALED, PIECE = 7475, 0x81, 0x82, 0x83
+local PORT, GREETING, SEALED, PIECE = 7475, 0x91, 0x92, 0x93
 local HEADER_SIZE, TAG_SIZE, GREETING_TAG_SIZE, LEAST_FOOTER = 9, 12, 16, 6
 local TICKET_SIZE = 6
 local NOTHING, FRAMES, CHUNK, TAIL = 0, 1, 2, 3

@@ -1,4 +1,4 @@
-// What a release can do beyond version 8 of the protocol. A change that older routers would not understand is a
+// What a release can do beyond version 9 of the protocol. A change that older routers would not understand is a
 // feature, which routers advertise, and use only with those that have it: see router/features.h. So the version stays.
 #pragma once
 
@@ -27,7 +27,7 @@ constexpr FeatureSet set_of(std::span<const Feature> features) {
   return set;
 }
 
-// As in "protocol 8, features: none".
+// As in "protocol 9, features: none".
 std::string protocol_text(std::span<const Feature> features);
 
 }  // namespace tallymesh::wire

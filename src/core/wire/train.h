@@ -2,7 +2,7 @@
 // with the rest. So a busy link pays for one number and one receipt in up to 64 KB, and the kernel takes all of it as
 // one (UDP GSO and GRO), whatever the sizes of the packets inside.
 //
-//   piece:  0x83 | sender (2) | number (4) | pieces (1) | index (1) | bytes | attempt (1) | ticket (6)
+//   piece:  0x93 | sender (2) | number (4) | pieces (1) | index (1) | bytes | attempt (1) | ticket (6)
 //
 // The ticket authenticates all but the bytes, so only the neighbour can make a router keep a piece. The bytes are
 // authenticated all together, by the digest in the tail's footer.
