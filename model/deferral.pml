@@ -1,7 +1,7 @@
 /* The exception to the epoch rule: the records of a source that is deferred do not spoil an epoch by coming late, and
  * may be held back. Do two routers that seal under it still agree?
  *
- * epochs.pml shows that flooding gives each router, by T + DELTA, whatever the other had by T. So where the two hold
+ * epochs.pml shows that flooding gives each router, by T + WAIT, whatever the other had by T. So where the two hold
  * different versions of an author's slots, that author was late at one of them, or a relay has held its records back.
  * This model takes that as given, and tries every such pair of ledgers, for two authors (0 and 1) and a third source (2).
  *

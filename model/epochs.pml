@@ -1,7 +1,9 @@
 /* The epoch rule of docs/protocol.md, for one epoch T: do two connected correct routers ever seal different sets?
  *
  * Three correct routers stand in a line, 0 - 1 - 2, and the attacker is a neighbour of each. A record crosses a link
- * within one tick, fsync included, and a clock may be one tick ahead, so DELTA = 2 hops + 1 tick of skew.
+ * within one tick, fsync included, and a clock may be one tick ahead, so a crossing takes 2 hops + 1 tick of skew.
+ * A router seals T at T + WAIT, which must be no less. DELTA is how far ahead an author dates a record. Only the sealing
+ * going on depends on that.
  *
  *   spin -run model/epochs.pml               checks the rule
  *   spin -DNO_SKIP -run model/epochs.pml     removes a part of it; `spin -DNO_SKIP -t model/epochs.pml` replays
@@ -11,17 +13,15 @@
  * NO_SKIP          seal even after a late record
  * NO_QUIET         seal straight after a stall or a boot
  * NO_LEAD          a correct author names an epoch less than DELTA ahead (with PEACE)
- * DELTA=2          forget the skew
- * EXCESS=1         with that, know that a crossing takes a tick longer than DELTA: then the rule holds again
+ * WAIT=2           forget the skew
+ * WAIT=4           wait longer than a crossing takes, as on most maps: the rule holds as well
  * HIGHEST_ONLY     keep only a slot's latest version, even while its epoch lies ahead
  * SKIP_ON_CHANGE   skip only if the late record changes the excluded set
  */
 #define ROUTERS 3
-#ifndef DELTA
 #define DELTA 3
-#endif
-#ifndef EXCESS
-#define EXCESS 0
+#ifndef WAIT
+#define WAIT 3
 #endif
 #ifndef FAULTS
 #define FAULTS 1 /* cuts, stalls and crashes in one run */
@@ -29,7 +29,7 @@
 #ifdef PEACE
 #define T (DELTA + 1)
 #else
-#define T (2 + EXCESS) /* one tick before anyone's T is enough for the attacker to arrange any ledgers it likes */
+#define T 2 /* one tick before anyone's T is enough for the attacker to arrange any ledgers it likes */
 #endif
 
 /* Three versions of one slot, as bits of a ledger. An accusation or a finding behaves as LOSSY does alone, and a pardon
@@ -40,7 +40,7 @@
 
 #define excluded(records) (((records) & (LOSSY | CLEAN)) == LOSSY)
 #define clock(r) (now + ahead[r])
-#define is_late(time) ((time) + EXCESS >= T)
+#define is_late(time) ((time) >= T)
 #define carries(link) (!cut[link] && !stalled[link] && !stalled[link + 1])
 
 /* A record is neither kept nor relayed once another outranks it for every epoch in which it counts. */
@@ -118,7 +118,7 @@ inline tick() {
   for (i : 0 .. ROUTERS - 1) {
     held[i] = ledger[i];
     if
-    :: epoch[i] == OPEN && !stalled[i] && clock(i) >= T + DELTA ->
+    :: epoch[i] == OPEN && !stalled[i] && clock(i) >= T + WAIT ->
        epoch[i] = (excluded(ledger[i]) -> SEALED_EXCLUDED : SEALED_EMPTY)
     :: else
     fi
@@ -168,8 +168,8 @@ init {
     }
   }
   do
-  :: d_step { now < T + DELTA -> tick() }
-  :: now == T + DELTA -> break
+  :: d_step { now < T + WAIT -> tick() }
+  :: now == T + WAIT -> break
   od;
 #ifdef PEACE
   assert(epoch[0] != OPEN && epoch[0] != SKIPPED && epoch[1] == epoch[0] && epoch[2] == epoch[0])

@@ -8,7 +8,7 @@ LONGEST = [
     "test_every_answer_is_true",
     "test_long_flows", "test_calm_after_storm", "[one-customer-", "[honest-storm-", "[colluding-rewrite-", "[rolling-",
     "[healing-", "[split-", "[only-way-", "[room-to-spare-",
-    "seal_different_sets", "in_a_slow_mesh", "test_no_more_arrives",
+    "seal_different_sets", "longer_than_a_crossing", "test_no_more_arrives",
     "test_too_many_prefixes", "test_dissector.py",
     "test_liars_that_come_first", "test_lab_hosts.py", "test_guide.py", "test_lab.py",
     "test_640_routers", "test_commands.py", "test_stale_routes.py", "test_congested.py", "test_pardons.py",

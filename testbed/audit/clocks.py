@@ -1,13 +1,14 @@
-"""What docs/protocol.md says of clocks. A router seals epoch T at T + Δ by its own clock, so its seals show that clock."""
+"""What docs/protocol.md says of clocks. A router seals epoch T at T + 20 s by its own clock, so its seals show that clock."""
 
 from epochs import DATING_ERROR_S
+from record import REST_OF_WAIT_S
 
 AGREEMENT_S = 0.4  # docs/protocol.md, "Clocks"
 WINDOW_S = 10  # long enough for several seals, of which the promptest is taken
 
 
 def lag(life, begin, end):
-    """How far the router's clock was behind the records', plus Δ; None if it sealed nothing meanwhile."""
+    """How far the router's clock was behind the records', plus that wait; None if it sealed nothing meanwhile."""
     return min((seal["t"] - seal["epoch"] for seal in life.all("epoch") if begin <= seal["t"] <= end), default=None)
 
 
@@ -31,7 +32,7 @@ def linked_routers_agree_on_the_time(run):
             if neighbour in run.compromised:
                 continue
             downs = [e["t"] for e in life.all("link_down") if e["routers"] == up["routers"] and e["t"] > begin]
-            end = min([begin + WINDOW_S, *downs])
+            end = min([begin + WINDOW_S + REST_OF_WAIT_S, *downs])
             mine, theirs = lag(life, begin, end), lag(run.life_at(neighbour, begin), begin, end)
             if mine is not None and theirs is not None:
                 problem = f"{life.router} linked to {neighbour} at {run.at(begin)}, {mine - theirs:+.2f} s apart"

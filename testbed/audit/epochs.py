@@ -3,7 +3,7 @@
 from collections import defaultdict
 from itertools import combinations
 
-from record import DELTA_S, STOPS, covers, is_blame, to_be_sealed
+from record import DELTA_S, REST_OF_WAIT_S, SEAL_WAIT_S, STOPS, as_of, covers, is_blame, to_be_sealed
 
 # No document bounds the wait for a seal. A boot and a late record cost Δ each; this leaves room for several.
 SEALING_LIMIT_S = 5 * DELTA_S
@@ -14,7 +14,7 @@ DATING_ERROR_S = 0.1
 def routers_in_one_partition_seal_the_same_set(run):
     seals = defaultdict(list)
     for router, event in run.events("epoch"):
-        seals[event["epoch"]].append((router, event["excluded"], event["t"]))
+        seals[event["epoch"]].append((router, event["excluded"], as_of(event)))
     for epoch, sealed in sorted(seals.items()):
         yield next(filter(None, (disagreement(run, epoch, *pair) for pair in combinations(sealed, 2))), None)
 
@@ -27,12 +27,13 @@ def disagreement(run, epoch, one, other):
 
 
 def every_partition_goes_on_sealing(run):
+    """In each window a router makes a seal, or one of its epochs begins. A fault during their wait may void those."""
     for router, lives in run.lives.items():
-        times = [event["t"] for life in lives for event in life.all("epoch")]
+        times = [t for life in lives for event in life.all("epoch") for t in (event["t"], as_of(event))]
         for begin in range(int(run.start), int(run.end) - SEALING_LIMIT_S, DELTA_S):
             end = begin + SEALING_LIMIT_S
-            if len(run.reachable(router, begin, end, run.compromised)) > 1:
-                sealed = any(begin <= t <= end for t in times)
+            sealed = any(begin <= t <= end for t in times)
+            if len(run.reachable(router, begin, end + (0 if sealed else REST_OF_WAIT_S), run.compromised)) > 1:
                 yield None if sealed else f"{router} sealed nothing from {run.at(begin)} to {run.at(end)}"
 
 
@@ -40,13 +41,13 @@ def a_router_that_was_away_waits_before_it_seals(run):
     for life in run.all_lives():
         if seal := life.first("epoch"):
             synchronised = [event["t"] for event in life.all("caught_up") + life.all("link_up")]
-            waited = life.first("caught_up") and life.first("caught_up")["t"] <= seal["t"]
-            waited = waited and seal["t"] - min(synchronised) >= DELTA_S - DATING_ERROR_S
+            waited = life.first("caught_up") and life.first("caught_up")["t"] <= as_of(seal)
+            waited = waited and as_of(seal) - min(synchronised) >= DELTA_S - DATING_ERROR_S
             yield None if waited else f"{life.router} sealed at {run.at(seal['t'])}, too soon after its start"
     for router, lives in run.lives.items():
         for pause in run.faults_of(router, ["pause"]):
             # A pause is known only to within the time that it took to inflict: allow a second for that.
-            begin, end = pause.t + 1, pause.until - 1 + DELTA_S
+            begin, end = pause.t + 1, pause.until - 1 + SEAL_WAIT_S
             early = [event["t"] for life in lives for event in life.all("epoch") if begin < event["t"] < end]
             yield f"{router} sealed at {run.at(early[0])}, too soon after a pause" if early else None
 
@@ -69,7 +70,7 @@ def a_router_with_a_bad_disk_catches_up_before_it_seals_or_forwards(run):
         for before, life in zip(lives, lives[1:]):
             firsts = [event for kind in ("link_up", "epoch") if (event := life.first(kind))]
             for event in firsts if life.after.disk != "kept" else []:
-                t = event["t"]
+                t = as_of(event)
                 others = run.reachable(router, life.after.until + DATING_ERROR_S, t, run.compromised) - {router}
                 for verdict in sorted(filter(is_blame, before.held())):
                     if any(covers(run.held(other, t), verdict) for other in others):
@@ -77,13 +78,13 @@ def a_router_with_a_bad_disk_catches_up_before_it_seals_or_forwards(run):
                         yield None if covers(life.held(t), verdict) else problem
 
 
-def settled_seals(run):
+def settled_seals(run, calm_after_s=DELTA_S):
     """The seals of routers to which nothing has happened for a while, so that every record that they hold counts."""
     for life in run.all_lives():
         news = [event["t"] for event in life.events if event["event"] not in ("epoch", "moved")]
         for seal in life.all("epoch"):
-            begin, end = seal["t"] - SEALING_LIMIT_S, seal["t"] + DELTA_S
-            if end < run.end and not any(begin <= t <= end for t in news):
+            begin, end = as_of(seal) - SEALING_LIMIT_S, as_of(seal) + calm_after_s
+            if as_of(seal) + DELTA_S < run.end and not any(begin <= t <= end for t in news):
                 if not any(f.touches(begin, end) for f in run.faults_of(life.router, STOPS + ("starve",))):
                     yield life, seal
 
@@ -96,13 +97,13 @@ def rightly_left_out(run, seal):
 
 def a_seal_commits_to_the_excluded_set(run):
     """Agreement on digests would be worth nothing if different sets had the same one."""
-    pairs = {(seal["excluded"], to_be_sealed(life.held(seal["t"])) | rightly_left_out(run, seal)) for life, seal in settled_seals(run)}
+    pairs = {(seal["excluded"], to_be_sealed(life.held(as_of(seal))) | rightly_left_out(run, seal)) for life, seal in settled_seals(run)}
     for digest, held in pairs:
         others = [sorted(other) for d, other in pairs if (d == digest) != (other == held)]
         yield f"the digest {digest} of {sorted(held)} clashes with that of {others[0]}" if others else None
 
 
 def a_quiet_router_seals_every_epoch(run):
-    for life, seal in settled_seals(run):
+    for life, seal in settled_seals(run, SEAL_WAIT_S):
         follows = any(other["epoch"] == seal["epoch"] + 1 for other in life.all("epoch"))
         yield None if follows else f"{life.router} skipped the epoch after {run.at(seal['t'])}"

@@ -11,6 +11,10 @@ from pathlib import Path
 import yaml
 
 DELTA_S = 3  # docs/protocol.md, "Epochs"
+SEAL_WAIT_S = 20
+# The wires of a scenario bring a record to all within Δ. So a seal is judged by the faults and verdicts of Δ after its
+# epoch began, which is this long before it was made.
+REST_OF_WAIT_S = SEAL_WAIT_S - DELTA_S
 DEATHS = ("crash", "power_loss")
 STOPS = DEATHS + ("pause", "disk_full")
 BLAME = ("accused", "convicted")
@@ -18,6 +22,10 @@ BLAME = ("accused", "convicted")
 
 def read_lines(path):
     return [json.loads(line) for line in Path(path).read_text().splitlines()]
+
+
+def as_of(event):
+    return event["t"] - (REST_OF_WAIT_S if event["event"] == "epoch" else 0)
 
 
 def is_blame(verdict_id):

@@ -2,11 +2,10 @@
 
 import math
 
-from epochs import DATING_ERROR_S
-from record import DELTA_S, covers, is_blame, is_congestion
+from record import DELTA_S, SEAL_WAIT_S, covers, is_blame
 from verdicts import first_seen
 
-QUIET_S = 10  # docs/policy.md, "Overload"
+LARGEST_SKEW_S = 0.75  # docs/protocol.md, "Clocks"
 
 
 def lags(life):
@@ -14,14 +13,13 @@ def lags(life):
         yield begin["t"], min((e["t"] for e in life.all("relieved") if e["t"] > begin["t"]), default=math.inf)
 
 
-def a_lagging_router_seals_nothing_soon_after_a_record(run):
+def a_lagging_router_gives_records_the_whole_wait(run):
+    """Its epochs show how long it has waited, unless a clock has been stepped."""
     for life in run.all_lives():
         for begin, end in lags(life):
-            records = [event["t"] for event in life.all("stored") if begin < event["t"] < end and not is_congestion(event["id"])]
-            seals = [event["t"] for event in life.all("epoch") if begin < event["t"] < end]
-            # A record is dated when it is durable, which may be a second after it came.
-            early = [t for t in seals if any(DATING_ERROR_S < t - record < QUIET_S - 1 for record in records)]
-            if records:
+            if not any(fault.kind == "clock_step" and fault.t <= begin for fault in run.faults):
+                seals = [event for event in life.all("epoch") if begin < event["t"] < end]
+                early = [seal["t"] for seal in seals if seal["t"] - seal["epoch"] < SEAL_WAIT_S - LARGEST_SKEW_S]
                 yield f"{life.router} sealed at {run.at(early[0])}" if early else None
 
 

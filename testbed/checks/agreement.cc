@@ -11,7 +11,8 @@ namespace {
 
 constexpr double kSealingSeconds = 20;
 
-// From an epoch's beginning to its seal, with room for the clocks.
+// From an epoch's beginning to as_of() its seal, with room for the clocks. No fault in the rest of the wait is an
+// excuse.
 constexpr double kEpochLifeSeconds = 5;
 
 using Seals = std::map<std::string, const EventRow*>;  // by router
@@ -44,7 +45,7 @@ void check_epoch(const Run& run, Epoch epoch, const Seals& seals, Check& check) 
   std::set<double> times;
   for (const auto& [router, row] : seals) {
     sets.insert(row->event.excluded());
-    times.insert(row->t);
+    times.insert(as_of(*row));
   }
   if (sets.size() == 1) return;
   for (const Names& partition : partitions(run, *times.begin() - kEpochLifeSeconds, *times.rbegin())) {
@@ -62,11 +63,11 @@ void check_epoch(const Run& run, Epoch epoch, const Seals& seals, Check& check) 
 void check_sealing(const Run& run, Check& check) {
   if (run.records().run.duration_s < kSealingSeconds) return;
   const double since = run.end() - kSealingSeconds;
-  const auto seals = [&](const EventRow& row) { return row.t > since && row.event.event() == "epoch"; };
+  const auto seals = [&](const EventRow& row) { return as_of(row) > since && row.event.event() == "epoch"; };
   for (const Names& island : run.sound_islands(since, run.end())) {
     for (const std::string& router : island) {
       if (island.size() == 1 || std::ranges::any_of(run.events(router), seals)) continue;
-      check.violations.push_back(fmt::format("{} sealed no epoch in the last {} s", router, kSealingSeconds));
+      check.violations.push_back(fmt::format("{} sealed no epoch of the last {} s", router, kSealingSeconds));
     }
   }
 }

@@ -2,11 +2,17 @@
 
 #include <algorithm>
 
+#include "scenario/records.h"
+
 namespace tallymesh::lab {
 
 std::optional<double> Director::started_at() const {
   if (facts_.started_at() == 0) return std::nullopt;
   return facts_.started_at();
+}
+
+bool Director::has_landed(double now) const {
+  return started_at() && now > facts_.started_at() + seconds(setup_.scenario().duration + scenario::kTimeToLand);
 }
 
 void Director::learn(const pb::Facts& heard) {
@@ -37,7 +43,7 @@ Cue Director::improvise(const std::string& yaml, double now) {
 
 std::vector<Cue> Director::due(double now) {
   const std::vector<scenario::Event>& events = setup_.scenario().events;
-  for (size_t id = 0; started_at() && id < events.size(); ++id) {
+  for (size_t id = 0; started_at() && !has_landed(now) && id < events.size(); ++id) {
     if (is_decided(id)) continue;
     if (const auto time = time_to_decide(events[id], now)) adopt(decide(id, events[id], *time));
   }

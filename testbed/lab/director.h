@@ -18,6 +18,8 @@ class Director {
 
   const pb::Facts& facts() const { return facts_; }
   std::optional<double> started_at() const;
+  // Whether the run's last packets have. No event begins after that.
+  bool has_landed(double now) const;
 
   void start_at(double time) { facts_.set_started_at(time); }
   void learn(const pb::Facts& heard);

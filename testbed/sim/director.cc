@@ -22,6 +22,12 @@ void Director::act(Duration now) {
   if (scenario_.operator_resumes && attendances_.due(monotonic_time(now))) attend();
 }
 
+void Director::wind_down(Duration now) {
+  for (const auto cue : timeline_.due(now - world_.start.value_or(now), /*verdict_stored=*/false)) {
+    if (!cue.begins && targets_.contains(cue.event)) end(cue.event);
+  }
+}
+
 Route Director::route_of(size_t stream) const {
   const Router* ingress = machine(scenario_.traffic.streams[stream].from).router();
   return ingress ? ingress->route_of(scenario::sample_packet(world_.plan, stream)) : Route{};

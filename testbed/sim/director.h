@@ -14,6 +14,8 @@ class Director {
 
   // Call it before each tick from second 0 on.
   void act(Duration now);
+  // After the run's end: events end on time, and none begins.
+  void wind_down(Duration now);
 
   Route route_of(size_t stream) const;
   const std::vector<scenario::FaultRow>& faults() const { return faults_; }

@@ -134,7 +134,8 @@ size_t Outcome::epochs_sealed_since(double second) const {
   for (const auto& [router, log] : records_.events) {
     if (is_compromised(router)) continue;
     fewest = std::min<size_t>(fewest, std::ranges::count_if(log, [&](const scenario::EventRow& row) {
-                                return row.event.event() == "epoch" && row.t >= records_.run.started_at + second;
+                                return row.event.event() == "epoch" &&
+                                       scenario::as_of(row) >= records_.run.started_at + second;
                               }));
   }
   return fewest;

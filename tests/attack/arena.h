@@ -66,7 +66,7 @@ class Outcome {
   // The events of one kind at correct routers.
   std::vector<scenario::EventRow> events(std::string_view kind) const;
   size_t failures_of_correct_links() const;
-  // The fewest epochs that a correct router sealed from this second of the scenario on.
+  // The fewest epochs that a correct router sealed as of this second of the scenario or later: see scenario::as_of().
   size_t epochs_sealed_since(double second) const;
   // The share of the stream's packets from this second on that did not arrive intact.
   double loss_since(double second) const;

@@ -8,6 +8,7 @@ import pytest
 
 CHECK = Path(__file__).resolve().parents[2] / "testbed/audit/check"
 START, DURATION = 1000, 100
+WAIT = 20  # from an epoch to its seal
 CORRECT = ["a", "b", "c"]
 LINKS = [["a", "b"], ["b", "c"], ["a", "x"], ["x", "c"]]
 VERDICT = {"id": "convicted:x", "verdict": "convicted", "routers": ["x"]}
@@ -42,11 +43,11 @@ class Record:
             {"t": START + 85, "until": None, "kind": "clock_step", "routers": ["a"]},
         ]
         self.starve("a", 19, 20)
-        for name, away in (("a", ()), ("b", range(30, 37)), ("c", range(50, 57))):
+        for name, away in (("a", ()), ("b", range(30, 54)), ("c", range(50, 74))):
             self.add(name, 0, "caught_up")
             self.learn(name, 11, VERDICT)
-            for second in set(range(4, DURATION)) - set(away):
-                self.add(name, second, "epoch", epoch=second, excluded="x" if second > 17 else "")
+            for second in set(range(WAIT + 1, DURATION + WAIT - 3)) - set(away):
+                self.add(name, second, "epoch", epoch=START + second - WAIT, excluded="x" if second - WAIT > 14 else "")
         for name, neighbour, second in (("b", "a", 32.5), ("c", "b", 52.5)):
             self.learn(name, second, VERDICT)
             self.add(name, second + 0.1, "caught_up")
@@ -165,9 +166,9 @@ DOCTORED = [
     ("verdicts survive", lambda r: r.change("b", "erased", 32, 33, event="announced")),
     ("evidence is verified", lambda r: setattr(r, "evidence", "")),
     ("evidence is verified", lambda r: setattr(r, "evidence", json.dumps({**VERDICT, "routers": ["b"]}))),
-    ("routers in one partition", lambda r: r.change("a", "epoch", 70, 70, excluded="other")),
-    ("every partition goes on sealing", lambda r: r.erase("a", "epoch", 70, 90)),
-    ("a router that was away", lambda r: r.add("b", 34, "epoch", epoch=34, excluded="x")),
+    ("routers in one partition", lambda r: r.change("a", "epoch", 87, 87, excluded="other")),
+    ("every partition goes on sealing", lambda r: r.erase("a", "epoch", 70, 107)),
+    ("a router that was away", lambda r: r.add("b", 51, "epoch", epoch=START + 31, excluded="x")),
     ("a router that was away", lambda r: r.faults.append({"t": START + 70, "until": START + 75, "kind": "pause", "routers": ["a"]})),
     ("a link comes up only after", lambda r: r.add("c", 52.2, "link_up", routers=["c", "b"])),
     ("a router with a bad disk", lambda r: r.change("c", "excluded", 52, 53, t=START + 60)),
@@ -178,7 +179,7 @@ DOCTORED = [
     ("traffic flows", lambda r: r.deliver([70], delivered=98)),
     ("traffic flows", lambda r: r.streams.pop(70)),
     ("no outage outlasts", lambda r: r.deliver(range(53, 57), delivered=0)),
-    ("seals nothing soon after a record", lambda r: r.add("a", 22.5, "stored", id="lossy:a:x")),
+    ("gives records the whole wait", lambda r: r.add("a", 23.5, "epoch", epoch=START + 5, excluded="")),
     ("never moves onto", lambda r: r.change("a", "moved", 12, 12, route=["a", "x", "c"])),
     ("never moves onto", lambda r: r.learn("a", 11.5, {"id": "accused:b:c", "routers": ["b", "c"]})),
     ("never moves onto", lambda r: r.learn("a", 11.5, {"id": "accused:c:b:a", "routers": ["c", "b", "a"]})),
@@ -189,7 +190,7 @@ DOCTORED = [
     ("verdicts add up", lambda r: [r.learn("a", 95, {"id": f"lossy:b:{end}", "routers": ["b", *end.split(":")]}) for end in ("a:x", "c:d")]),
     ("gets nothing more to harm", lambda r: r.harm.append({"t": START + 13, "router": "x", "packets": 1})),
     ("with a full disk", lambda r: r.change("a", "excluded", 11, 11, t=START + 16)),
-    ("sealed twice", lambda r: r.change("b", "epoch", 37, 37, epoch=29)),
+    ("sealed twice", lambda r: r.change("b", "epoch", 54, 54, epoch=START + 9)),
     ("agree on the time", lambda r: r.shift_clock("c", 57, -0.6)),
     ("ignores its wall clock", lambda r: r.shift_clock("a", 87, 0.6)),
     ("ignores its wall clock", lambda r: r.shift_clock("a", 87, -0.6)),
@@ -204,8 +205,8 @@ DOCTORED = [
     ("verdicts add up", lambda r: [r.learn("a", 80, {"id": f"lossy:b:{end}", "routers": ["b", end]}) for end in "ac"]),
     ("a last resort", lambda r: r.change("a", "moved", 92, 92, route=["a", "x", "c"])),
     ("gives an alarm", lambda r: (r.erase("a", "alarm", 11, 11), r.erase("a", "stored", 11, 11))),
-    ("a seal commits", lambda r: r.change("a", "epoch", 70, 70, excluded="other")),
-    ("a quiet router seals", lambda r: r.change("a", "epoch", 60, 60, epoch=0)),
+    ("a seal commits", lambda r: r.change("a", "epoch", 87, 87, excluded="other")),
+    ("a quiet router seals", lambda r: r.change("a", "epoch", 70, 70, epoch=0)),
     ("crash costs half a second", lambda r: r.crash_x(costing=0.6)),
     ("routes are simple", lambda r: r.change("a", "moved", 12, 12, route=["a", "c"])),
     ("reordered only when it moves", lambda r: r.deliver([80], reordered=1)),
@@ -269,7 +270,7 @@ def test_an_accusation_replaces_what_is_lossy_only_on_longer_segments(tmp_path, 
 def test_a_seal_may_leave_out_only_the_records_of_a_compromised_router(tmp_path, source, holds):
     record = Record()
     for router in CORRECT:
-        record.change(router, "epoch", 70, 75, excluded="partial-x", detail=f"without the records of {source}")
+        record.change(router, "epoch", 87, 92, excluded="partial-x", detail=f"without the records of {source}")
     [line] = [line for line in record.audit(tmp_path).stdout.splitlines() if "a seal commits" in line]
     assert line.startswith("held" if holds else "BROKEN")
 
@@ -329,7 +330,7 @@ def test_a_partition_excuses_different_sets_and_lost_traffic(tmp_path):
     for router, neighbour in ("ab", "ba"):
         record.add(router, 65.3, "link_down", routers=[router, neighbour])
         record.add(router, 75.5, "link_up", routers=[router, neighbour])
-    record.change("a", "epoch", 70, 70, excluded="other")
+    record.change("a", "epoch", 87, 87, excluded="other")
     record.deliver(range(65, 75), delivered=0)
     assert record.audit(tmp_path).returncode == 0
 

@@ -42,9 +42,10 @@ TEST(AFifthBranch, EvictsTheLowestOnlyFromItsOwnEpochOn) {
   keeper.step_clock(0s);
   for (uint8_t branch = 1; branch <= 4; ++branch) keeper.keep(version_of({branch, 0}, 1, kNow + 1, 1 + branch));
   const std::string four = keeper.ledger.excluded().digest();
+  keeper.run(3);  // or its date would be too far ahead for a new one
   keeper.keep(version_of({5, 0}, 1, kNow + 10));
   EXPECT_THAT(keeper.ids(), ElementsAre("lossy:b", "lossy:b:d", "lossy:b:e", "lossy:b:f"));
-  keeper.run(9 + limits::kDelta);
+  keeper.run(6 + limits::kSealWait);
   EXPECT_EQ(keeper.sealed.at(kNow + 9), four);
   EXPECT_EQ(keeper.ledger.records().size(), 5);
   keeper.run(2);
@@ -62,8 +63,8 @@ TEST(ADeclaration, IsRefusedIfItsKeyWouldNotShowItsBranch) {
   EXPECT_EQ(Keeper().ledger.submit(version_of({0, 7}, 1, kNow, 2), RouterId{0}), Reject::kMalformed);
 }
 
-// No horizon keeps them out. In the 24 epochs before each date another version stands, so those must be kept.
-TEST(AnAuthorThatDatesEveryVersionFarAhead, MakesARouterKeepAHundredAtMost) {
+// No horizon keeps them out. In the 28 epochs before each date another version stands, so those must be kept.
+TEST(AnAuthorThatDatesEveryVersionFarAhead, MakesARouterKeepFew) {
   Keeper keeper;
   for (uint32_t turn = 1; turn <= 600; ++turn) keeper.keep(version_of({1 + turn / 150, 0}, turn, kNow + 3600 + turn));
   keeper.run(1);
@@ -88,8 +89,11 @@ TEST(Routers, SealWhatAllVersionsOfASlotComeToWhateverTheirDatesAndOrder) {
     }
     Keeper keeper;
     keeper.step_clock(0s);
-    for (uint32_t second = 0; second < 80; ++second, keeper.run(1), keeper.flush()) {
+    for (uint32_t second = 0; second < 160; ++second, keeper.run(1), keeper.flush()) {
       for (auto [at, end] = arrivals.equal_range(second); at != end; ++at) keeper.keep(at->second);
+      if (second < 8) continue;
+      const Epoch due = Epochs::due_at(kNow + second);  // most are skipped, for versions that wait for their dates
+      ASSERT_EQ(ExcludedSet(keeper.ledger.records(), 2, due).digest(), ExcludedSet(all, 2, due).digest()) << seed;
     }
     ASSERT_GE(keeper.sealed.size(), 65);
     for (auto at = keeper.sealed.lower_bound(kNow + 7 - limits::kDelta); at != keeper.sealed.end(); ++at) {

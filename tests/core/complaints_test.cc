@@ -83,7 +83,7 @@ TEST(ASourceThatIsDeferred, HasItsVerdictsSealedIfRoutingObeysThem) {
   keeper.step_clock(0s);
   keeper.keep(declaration({kLate, 9}, kNow + 1));
   for (const uint8_t author : {1, 2, 3}) keeper.keep(complaint(author, kLate));
-  keeper.run(20);
+  keeper.run(20 + kRestOfWait);
   ASSERT_THAT(keeper.sealed, testing::Not(IsEmpty()));
   known_bug("late-author", [&] {
     EXPECT_THAT(keeper.sealed, testing::Contains(testing::Pair(testing::_, keeper.ledger.excluded().digest())));

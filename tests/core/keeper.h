@@ -7,6 +7,8 @@
 namespace tallymesh::verdict {
 
 inline constexpr Epoch kNow = 1'800'000'000;
+// From when all routers usually have an epoch's records, until its seal.
+inline constexpr int kRestOfWait = limits::kSealWait - limits::kDelta;
 inline const crypto::SecretKey kOperator({99});
 
 inline crypto::SecretKey key_of(uint8_t router) { return crypto::SecretKey({router, 1}); }

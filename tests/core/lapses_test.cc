@@ -236,7 +236,7 @@ TEST(AConvictionThatIsDatedBeforeALifting, LapsesIfTheRouterHadSealedWithTheLift
     Keeper keeper;
     if (has_sealed) keeper.ledger.epochs().resume(kNow);
     keeper.keep(ruling({}, {{kConvict, 1}}, kNow + 10));
-    keeper.run(20);
+    keeper.run(20 + kRestOfWait);
     Keeper restarted;
     restart(restarted, keeper.disk);
     for (Keeper* one : {&keeper, &restarted}) {
@@ -254,7 +254,7 @@ TEST(AConvictionThatWasLiftedBeforehand, IsNotLapsedHoweverLongItStoodOrWaited) 
     keeper.ledger.set_doubts_witnesses(waits);
     convict_by(keeper, {2, 3, 4});
     keeper.keep(ruling({}, {{kConvict, 1}}, kNow + 10));
-    keeper.run(20);
+    keeper.run(20 + kRestOfWait);
     keeper.ledger.set_doubts_witnesses(false);
     keeper.ledger.on_stored(keeper.ledger.last_ticket());
     ASSERT_THAT(keeper.ids(), ElementsAre("convicted:b"));

@@ -146,7 +146,7 @@ TEST_F(ASession, HoldsBackNoAccusationThatAFindingHasReplaced) {
   keeper.flush();
   for (const Record& record : burst) sync.announce(record, kNeighbor);
   keeper.run(10);  // level with the chain's clock
-  for (int second = 0; second < 20; ++second) {
+  for (int second = 0; second < 20 + kRestOfWait; ++second) {
     chain.wait(1s);
     sync.poll();
     keeper.run(1);

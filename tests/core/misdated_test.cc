@@ -2,7 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "core/keeper.h"
-#include "known_bug.h"
+#include "verdict/branches.h"
 
 namespace tallymesh::verdict {
 namespace {
@@ -12,10 +12,12 @@ void convict_b(Keeper& keeper) {
   ASSERT_THAT(keeper.ids(), testing::ElementsAre("convicted:b"));
 }
 
-// Of the epochs that it seals in the next seconds.
+constexpr int kSpell = 10 + kRestOfWait;
+
+// Of the epochs that it seals in so many seconds.
 std::set<std::string> next_seals(Keeper& keeper) {
   keeper.sealed.clear();
-  for (int second = 0; second < 10; ++second, keeper.flush()) keeper.run(1);
+  for (int second = 0; second < kSpell; ++second, keeper.flush()) keeper.run(1);
   std::set<std::string> digests;
   for (const auto& [epoch, digest] : keeper.sealed) digests.insert(digest);
   return digests;
@@ -98,7 +100,7 @@ TEST(ADiskThatOnceSealedEpochsStillToCome, HasAHistoryOnlyIfItWasInUseJustNow) {
   next_seals(keeper);
   keeper.step_clock(-1h);
   next_seals(keeper);
-  EXPECT_TRUE(has_history_when_booted(22s, keeper));
+  EXPECT_TRUE(has_history_when_booted(keeper.uptime() + 2s, keeper));
   EXPECT_FALSE(has_history_when_booted(10min, keeper));
 }
 
@@ -113,7 +115,7 @@ TEST(ADiskThatBootsWithItsClockBehind, HasNoHistory) {
   Keeper put_on;  // as at a boot, to the end of what it has sealed
   put_on.wait(keeper.uptime());
   put_on.set_wall_clock(-keeper.uptime());
-  put_on.step_clock(100s);
+  put_on.step_clock(keeper.uptime());
   put_on.restart_after(keeper, keeper.disk);
   EXPECT_FALSE(put_on.ledger.has_history());
 }
@@ -137,7 +139,8 @@ TEST(AnothersVerdictWithoutBlame, IsTakenFromFarAheadByARouterThatLacksItAndIsLa
   keeper.keep(declaration({1, 2}));
   EXPECT_THAT(keeper.ids(), testing::ElementsAre("lossy:b:c"));
   EXPECT_EQ(next_seals(keeper), what_it_excludes(keeper));
-  EXPECT_EQ(keeper.sealed.begin()->first, kNow - 3600 + 11) << "none that a neighbour may have sealed without it";
+  EXPECT_EQ(keeper.sealed.begin()->first, kNow - 3600 + kSpell + 1)
+      << "none that a neighbour may have sealed without it";
 }
 
 TEST(AnothersVerdictWithoutBlame, IsStillObeyedAndSealedWhenItsTimeComes) {
@@ -147,7 +150,7 @@ TEST(AnothersVerdictWithoutBlame, IsStillObeyedAndSealedWhenItsTimeComes) {
   next_seals(keeper);
   keeper.keep(declaration({3, 4}, kNow - 3600));
   EXPECT_THAT(keeper.ids(), testing::ElementsAre("lossy:b:c", "lossy:d:e"));
-  keeper.step_clock(1h - 6s);
+  keeper.step_clock(1h - (kSpell - 4) * 1s);
   EXPECT_EQ(next_seals(keeper), what_it_excludes(keeper));
   EXPECT_THAT(keeper.ids(), testing::ElementsAre("lossy:b:c", "lossy:d:e"));
 }
@@ -204,9 +207,9 @@ TEST(AnothersVerdictWithoutBlame, IsInEverySealWhileTheClockComesRoundToItsDateA
   Keeper keeper;
   keeper.ledger.epochs().resume(kNow);
   next_seals(keeper);
-  keeper.keep(declaration({1, 2}, kNow + 14));
+  keeper.keep(declaration({1, 2}, kNow + kSpell + 4));
   next_seals(keeper);
-  keeper.step_clock(-50s);
+  keeper.step_clock(-(30 + 2 * kSpell) * 1s);
   std::set<std::string> seals;
   for (int round = 0; round < 7; ++round) seals.merge(next_seals(keeper));
   EXPECT_EQ(seals, what_it_excludes(keeper));
@@ -233,25 +236,30 @@ TEST(AnothersVerdictWithoutBlame, IsInEverySealThoughNoneWasMadeAroundItsDateAnd
   EXPECT_EQ(seals, what_it_excludes(keeper));
 }
 
-// The next test gives the router the same inputs.
-TEST(AnothersVerdictWithoutBlame, IsInEverySealThoughNoneWasMadeAroundItsDateAndTheRouterWasAway) {
+// A liar can give the router the same inputs. So it complains, and as a judge it leaves the author out, and says so.
+TEST(AnothersVerdictWithoutBlame, IsInEveryWholeSealThoughNoneWasMadeAroundItsDateAndTheRouterWasAway) {
   Keeper keeper;
   keeper.step_clock(-50s);
   keeper.keep(declaration({1, 2}));
   std::set<std::string> seals;
   for (int round = 0; round < 7; ++round) seals.merge(next_seals(keeper));
-  ASSERT_THAT(seals, testing::IsSupersetOf(what_it_excludes(keeper)));
-  known_bug("verdict-missing-from-seals", [&] { EXPECT_EQ(seals, what_it_excludes(keeper)); });
+  seals.erase(ExcludedSet({}, 2, kNow, {route({1})}).digest());
+  EXPECT_EQ(seals, what_it_excludes(keeper));
 }
 
-TEST(AnothersVerdictWithoutBlame, StopsNoSealByADateThatTheMeshHasNeverSeen) {
-  Keeper keeper;
-  keeper.step_clock(-50s);
-  keeper.keep(declaration({1, 2}));
-  next_seals(keeper);
-  for (int round = 0; round < 6; ++round) {
-    next_seals(keeper);
-    EXPECT_EQ(keeper.sealed.size(), 10);
+TEST(AnothersVerdictWithoutBlame, StopsNoSealButThoseJustBeforeItsDateAndNoneOnceItsAuthorIsDeferred) {
+  for (const bool is_deferred : {false, true}) {
+    Keeper keeper;
+    keeper.step_clock(0s);
+    keeper.keep(declaration({1, 2}, kNow + 50));
+    for (uint8_t other = 3; other < 6 && is_deferred; ++other) keeper.keep(complaint(other, 1));
+    for (int second = 0; second < 150; ++second, keeper.flush()) keeper.run(1);
+    for (Epoch epoch = kNow + 1; epoch <= kNow + 130; ++epoch) {
+      const bool may_be_skipped = !is_deferred && epoch >= kNow + 50 - kLongestLead && epoch < kNow + 50;
+      EXPECT_TRUE(may_be_skipped || keeper.sealed.contains(epoch)) << epoch - kNow;
+    }
+    const auto complains = [](const auto& one) { return one.second.author() == RouterId{0}; };
+    EXPECT_EQ(std::ranges::any_of(keeper.ledger.records(), complains), !is_deferred);
   }
 }
 
@@ -263,7 +271,7 @@ TEST(AnothersVerdictWithoutBlame, ThatCameWhileTheClockWasAheadIsNotLateWhenThat
   next_seals(keeper);
   for (int round = 0; round < 6; ++round) {
     next_seals(keeper);
-    EXPECT_EQ(keeper.sealed.size(), 10);
+    EXPECT_EQ(keeper.sealed.size(), kSpell);
   }
   EXPECT_THAT(keeper.announced, testing::ElementsAre("lossy:b:c"));
 }

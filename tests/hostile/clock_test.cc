@@ -108,23 +108,23 @@ TEST(ARouterWhoseClockIsStepped, IsCatchingUpUntilItHasLevelledAgain) {
   EXPECT_EQ(status().state(), "running");
 }
 
-// All but m6 come back with empty disks, 15 s behind, and m6 gives way. Only it knows what has been sealed, and it is
-// up to six links away.
+// All but m6 come back with empty disks, 12 s into the sealed epochs, and m6 gives way. Only it knows what has been
+// sealed, and it is up to six links away.
 TEST(AMeshThatGoesBackInTime, SealsNoEpochAgainThatOneRouterRemembers) {
   const std::string rest = "[m0, m1, m2, m3, m4, m5, n0, n1, n2, n3, n4, n5, n6, s0, s1, s2, s3, s4, s5, s6]";
   sim::Simulation run(without_ntp(
-      {.duration_s = 45,
+      {.duration_s = 79,
        .background_pps = 0,
-       .events = {"{at_s: 20, clock_step: {routers: " + rest + ", by_ms: -15000}}",
-                  "{at_s: 20, crash: " + rest + ", for_s: 1, disk: empty}", "{at_s: 20, pause: [m6], for_s: 2.5}"}}));
+       .events = {"{at_s: 37, clock_step: {routers: " + rest + ", by_ms: -32000}}",
+                  "{at_s: 37, crash: " + rest + ", for_s: 1, disk: empty}", "{at_s: 37, pause: [m6], for_s: 2.5}"}}));
   const Outcome outcome(run.finish());
   ASSERT_THAT(outcome.events("stalled"),
               testing::Contains(testing::ResultOf([](const scenario::EventRow& row) { return row.event.detail(); },
-                                                  testing::HasSubstr("stepped by -15"))));
+                                                  testing::HasSubstr("stepped by -32"))));
   std::map<Epoch, std::set<double>> times;
   for (const scenario::EventRow& row : outcome.events("epoch")) times[row.event.epoch()].insert(row.t);
   for (const auto& [epoch, sealed] : times) EXPECT_LT(*sealed.rbegin() - *sealed.begin(), 1) << epoch;
-  EXPECT_GE(outcome.epochs_sealed_since(38), 6);
+  EXPECT_GE(outcome.epochs_sealed_since(72), 6);
 }
 
 // The rogue r6 puts the segment from r7 to r11 so far along a route that stamps may be 3 s ahead. Its long links and

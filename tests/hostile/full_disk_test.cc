@@ -27,12 +27,13 @@ TEST(AnEdgeWithAFullDisk, CarriesItsCustomersWhileNoVerdictNeedsRoom) {
 }
 
 TEST(AnEdgeWithAFullDisk, SaysSoAndSealsNothingUntilThereIsRoom) {
-  sim::Simulation run(with_a_full_disk(""));
+  sim::Simulation run(with_a_full_disk(""), {.begins_with_seals = true});
   const uint64_t sealed = status_at(run, 10s).counters().epochs_sealed();
   const pb::Status later = status_at(run, 29s);
   EXPECT_EQ(later.state(), "failed");
   EXPECT_EQ(later.counters().epochs_sealed(), sealed);
-  EXPECT_GT(status_at(run, 44s).counters().epochs_sealed(), sealed);
+  EXPECT_EQ(later.seals_from(), 0);
+  EXPECT_GT(status_at(run, 44s + scenario::kTimeToSeal).counters().epochs_sealed(), sealed);
 }
 
 TEST(AnEdgeWithAFullDisk, CarriesThemAgainAfterAReboot) {

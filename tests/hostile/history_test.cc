@@ -1,6 +1,7 @@
 // When routers whose stores are not proven whole may seal and answer again.
 #include "hostile/open_bugs.h"
 #include "hostile/row.h"
+#include "hostile/sealing.h"
 
 namespace tallymesh::attack {
 namespace {
@@ -22,15 +23,20 @@ class IdleLine {
             options) {}
 
   pb::Status status(std::string_view router) { return run.router(router)->status(Router::Detail::kBrief); }
-  // Of each router in turn, whether it is running and has sealed since its start.
+  // Those that were last found sealing must make a seal in the rest of their wait.
+  ~IdleLine() {
+    run.run_until(run.now() + scenario::kTimeToSeal);
+    for (const char name : sealing_) EXPECT_GT(status(std::string(1, name)).sealed_epoch(), 0) << name;
+  }
+  // Of each router in turn, whether it is running and has begun to seal since its start.
   std::string sealing(std::string_view routers) {
     std::string all;
     for (const char name : routers) {
       const pb::Status one = status(std::string(1, name));
-      EXPECT_TRUE(one.state() == "running" || one.sealed_epoch() == 0) << name;
-      if (one.state() == "running" && one.sealed_epoch() > 0) all += name;
+      EXPECT_TRUE(one.state() == "running" || !has_begun_to_seal(one)) << name;
+      if (one.state() == "running" && has_begun_to_seal(one)) all += name;
     }
-    return all;
+    return sealing_ = all;
   }
   std::vector<std::string> alarms_at_the_end(const std::string& router) {
     std::vector<std::string> alarms;
@@ -42,6 +48,9 @@ class IdleLine {
   }
 
   sim::Simulation run;
+
+ private:
+  std::string sealing_;
 };
 
 // The copies are from second 0.
@@ -83,7 +92,7 @@ events:
   - {at_s: 8, crash: [b], for_s: 20}
   - {at_s: 25, partition: [a, b, c]}
   - {at_s: 26, crash: [a], for_s: 1, reboot: true})"));
-  run.run_until(36s);
+  run.run_until(36s + scenario::kTimeToSeal);
   EXPECT_GT(run.router("a")->status(Router::Detail::kBrief).sealed_epoch(), 0);
 }
 
@@ -302,14 +311,14 @@ TEST_P(TwoRoutersOfAMeshThatHasChanged, SealAfterAPowerCutOnlyOnceTheyAreResumed
   row.nodes[2].is_paused = true;
   reboot_with_disks(row);
   for (const size_t node : {0, 1}) {
-    EXPECT_EQ(row.nodes[node].router->status(Router::Detail::kBrief).sealed_epoch(), 0);
+    EXPECT_FALSE(has_begun_to_seal(row.nodes[node].router->status(Router::Detail::kBrief)));
     EXPECT_THAT(row.nodes[node].alarms, ElementsAre(HasSubstr("it cannot reach c,")));
   }
   EXPECT_NE(row.nodes[0].router->resume(false), "") << "the size that they know may be old";
   const uint32_t listed = GetParam().second;
   EXPECT_EQ(row.nodes[0].router->resume(false, listed).empty(), listed < 4);
   row.nodes[0].router->resume(true);
-  row.run(6s);
+  row.run(6s + scenario::kTimeToSeal);
   for (const size_t node : {0, 1}) EXPECT_GT(row.nodes[node].router->status(Router::Detail::kBrief).sealed_epoch(), 0);
 }
 
@@ -387,7 +396,7 @@ class LoweringFWhileARouterIsMissing : public testing::Test {
 TEST_F(LoweringFWhileARouterIsMissing, LeavesARouterThatWasRunningToSealByTheHigherOne) {
   const pb::Status status = row.nodes[0].router->status(Router::Detail::kBrief);
   EXPECT_EQ(status.state(), "running");
-  EXPECT_GT(status.sealed_epoch(), status.mesh_time() - 5);
+  EXPECT_TRUE(has_a_fresh_seal(status, 2));
   EXPECT_THAT(row.nodes[0].alarms, ElementsAre(HasSubstr("keeps max_compromised at 2, as it has no certificate of c")));
 }
 

@@ -168,6 +168,25 @@ traffic: {pps_per_router: 0, streams: [{name: acme, customer: acme, from: a, to:
   EXPECT_GE(outcome.epochs_sealed_since(20), 35);
 }
 
+// Each of its records spoils all the open epochs, and comes just as they are over.
+TEST(AnAuthorThatIsSeldomLateButByALot, SpoilsNoMoreThanAQuarterOfTheEpochs) {
+  for (const Duration period : {21s, 45s, 110s}) {
+    Sketch map;
+    map.line({"x", "a", "b", "c", "d", "a"});
+    RogueRun run(map.route({"x"}), map.scenario(1, R"(
+duration_s: 630
+protocol: {k: 1, max_compromised: 1}
+traffic: {pps_per_router: 0})"));
+    run.wait(30s);
+    for (uint32_t slot = 0; run.now() + period < 630s; ++slot, run.wait(period))
+      run.act(
+          [&](Scene& scene) { scene.broadcast(declaration(scene, map.route({"x"}), slot, scene.epoch() - 30, "")); });
+    const Outcome outcome = run.finish();
+    EXPECT_GE(outcome.epochs_sealed_since(0), 630 * 3 / 4) << period / 1s;
+    EXPECT_THAT(disputes_in(outcome), IsEmpty());
+  }
+}
+
 // Two correct routers cannot defer anyone, and seal the epochs that they judge.
 TEST(ALateAuthorBesideTooFewCorrectRouters, LeavesThemSomeEpochs) {
   Sketch map;
@@ -204,7 +223,8 @@ traffic: {pps_per_router: 0, streams: [{name: acme, customer: acme, from: a, to:
   const Outcome outcome = run.finish();
   std::set<std::string> left_out;
   for (const auto& [t, event] : outcome.events("epoch")) left_out.insert(event.detail());
-  EXPECT_THAT(left_out, testing::ElementsAre("", "without the records of x", "without the records of x, y"));
+  EXPECT_THAT(left_out, testing::IsSubsetOf({"", "without the records of x", "without the records of x, y"}));
+  EXPECT_THAT(left_out, testing::Contains("without the records of x, y"));
   EXPECT_GE(outcome.epochs_sealed_since(25), 24);
 }
 

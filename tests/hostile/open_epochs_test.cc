@@ -1,4 +1,4 @@
-// Open bugs of promise 4, and of what a large mesh must flood.
+// Promise 4 on slow maps and across partitions, and what a large mesh must flood.
 #include "hostile/open_bugs.h"
 
 namespace tallymesh::attack {
@@ -35,20 +35,20 @@ TEST(RoutersThatARecordTakesNineSecondsToReach, SealTheSameSets) {
 }
 
 // No link of those fails meanwhile. The record is made at second 27.
-Outcome if_links_turn_slow(double at_s) {
+Outcome if_links_turn_slow(double at_s, int routers = 24, int duration_s = 50) {
   Sketch map;
   std::vector<std::string> chain;
-  for (int index = 0; index < 24; ++index) chain.push_back(nth("r", index));
+  for (int index = 0; index < routers; ++index) chain.push_back(nth("r", index));
   map.line(chain, "cost: 1, delay_ms: 2");
   return play(map.scenario(1, fmt::format(R"(
-duration_s: 50
+duration_s: {}
 protocol: {{k: 1, max_compromised: 1, dead_time_ms: 1000}}
 traffic: {{pps_per_router: 0, streams: [{{name: acme, from: r0, to: r1, pps: 10}}]}}
 events:
   - {{at_s: {}, impair: {{routers: [{}], delay_ms: 300}}}}
   - {{at_s: 10, crash: [r0], for_s: 2}}
   - {{at_s: 25, crash: [r0], for_s: 2}})",
-                                          at_s, fmt::join(std::span(chain).subspan(2), ", "))),
+                                          duration_s, at_s, fmt::join(std::span(chain).subspan(2), ", "))),
               kAgreement);
 }
 
@@ -58,8 +58,12 @@ TEST(RoutersWhoseLinksHaveBecomeThatSlow, SealTheSameSets) { EXPECT_EQ(epochs_in
 
 // The news of that travels no faster than the record.
 TEST(RoutersWhoseLinksTurnThatSlowJustBeforeARecord, SealTheSameSets) {
-  const size_t disputed = epochs_in_dispute_if_links_turn_slow(24);
-  known_bug("slower-than-delta", [&] { EXPECT_EQ(disputed, 0); });
+  for (const int routers : {24, 60}) {  // 7 s across, and 18 s
+    const Outcome outcome = if_links_turn_slow(24, routers, 60);
+    EXPECT_EQ(epochs_in_dispute(outcome), 0) << routers;
+    EXPECT_THAT(outcome.events("superseded"), testing::IsEmpty()) << routers;
+    EXPECT_GE(outcome.epochs_sealed_since(50), 10) << routers;
+  }
 }
 
 bool is_superseded(const std::vector<scenario::EventRow>& events, Epoch epoch) {
@@ -82,19 +86,19 @@ void expect_disputes_to_be_logged(const Outcome& outcome) {
   EXPECT_GE(standing.size(), 30) << "it takes back no more than it must";
 }
 
-TEST(RoutersWhoseLinksTurnThatSlowJustBeforeARecord, LogEveryDisputedEpochAsSuperseded) {
-  expect_disputes_to_be_logged(if_links_turn_slow(24));
+TEST(RoutersThatARecordTakesLongerThanTheWaitToReach, LogEveryDisputedEpochAsSuperseded) {
+  expect_disputes_to_be_logged(if_links_turn_slow(24, 80, 90));
 }
 
 TEST(TheTwoSidesOfAPartition, LogEveryDisputedEpochAsSupersededWhenItHeals) {
   expect_disputes_to_be_logged(play(Sketch().line({"a", "b", "c", "d", "e"}).scenario(1, R"(
-duration_s: 50
+duration_s: 67
 traffic: {pps_per_router: 0}
 events:
   - {at_s: 8, partition: [a], for_s: 2}
-  - {at_s: 18, partition: [d, e], for_s: 20}
+  - {at_s: 18, partition: [d, e], for_s: 37}
   - {at_s: 22, partition: [a], for_s: 2}
-  - {at_s: 33, crash: [e], for_s: 1})")));
+  - {at_s: 50, crash: [e], for_s: 1})")));
 }
 
 TEST(RoutersThatGetEveryRecordInTime, SupersedeNoSeal) {
@@ -127,11 +131,10 @@ traffic: {pps_per_router: 0, streams: [{name: acme, customer: acme, from: r0, to
   return run.finish().epochs_sealed_since(20);
 }
 
-// A record crosses it in 0.62 s, but the map takes each link of the line to be as slow as those to the sites.
-TEST(ABusyAuthorInAMeshThatLooksSlow, StopsNoSealingForLong) {
+TEST(ABusyAuthorInAMeshWithFarSites, StopsNoSealingForLong) {
   ASSERT_GE(epochs_sealed_beside_a_busy_author(2), 15) << "the control";
   EXPECT_GE(epochs_sealed_beside_a_busy_author(300), 15);
-  EXPECT_GE(epochs_sealed_beside_a_busy_author(500, 2), 15) << "in time for its neighbour, but not for such a crossing";
+  EXPECT_GE(epochs_sealed_beside_a_busy_author(500, 2), 15) << "only just in time";
 }
 
 // Of a stream whose transit router crashes, far from a hub that has 120 links.

@@ -49,21 +49,21 @@ TEST(AMeshThatGoesBackTwelveMinutesAndKeepsOneDisk, SealsNoEpochAgain) {
 
 // Nothing has been attested yet, so the others have only the survivor's word, which a liar could give too.
 TEST(AMeshThatGoesBackBeforeItsFirstProofAndKeepsOneDisk, SealsNoEpochAgain) {
-  scenario::Scenario scenario = triangle_with_a_tail(45, R"(
-    {at_s: 18, clock_step: {routers: [a, b, c, tail], by_ms: -17000}},
-    {at_s: 18, crash: [a, b, c], for_s: 1, disk: empty},
-    {at_s: 18, crash: [tail], for_s: 1})");
+  scenario::Scenario scenario = triangle_with_a_tail(82, R"(
+    {at_s: 38, clock_step: {routers: [a, b, c, tail], by_ms: -34000}},
+    {at_s: 38, crash: [a, b, c], for_s: 1, disk: empty},
+    {at_s: 38, crash: [tail], for_s: 1})");
   scenario.protocol.requires_ntp = false;
   const Outcome outcome = play(scenario, kAgreement);
   EXPECT_EQ(epochs_sealed_at_two_times(outcome), 0);
-  EXPECT_GT(outcome.epochs_sealed_since(40), 0);
+  EXPECT_GT(outcome.epochs_sealed_since(77), 0);
 }
 
 // How often the routers, all together, sealed the epoch that they sealed most often.
 size_t most_seals_when_no_disk_is_kept(bool requires_ntp, bool has_operator = true) {
-  scenario::Scenario scenario = triangle_with_a_tail(50, R"(
-    {at_s: 25, clock_step: {routers: [a, b, c, tail], by_ms: -20000}},
-    {at_s: 25, crash: [a, b, c, tail], for_s: 1, disk: empty})");
+  scenario::Scenario scenario = triangle_with_a_tail(67, R"(
+    {at_s: 42, clock_step: {routers: [a, b, c, tail], by_ms: -37000}},
+    {at_s: 42, crash: [a, b, c, tail], for_s: 1, disk: empty})");
   scenario.protocol.requires_ntp = requires_ntp;
   std::map<Epoch, size_t> seals;
   const Outcome outcome =

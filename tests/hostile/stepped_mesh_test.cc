@@ -36,7 +36,7 @@ void expect_recovery(const scenario::Scenario& scenario, bool may_close_links = 
   run.run_until(125s);
   for (const char router : kRing) {
     EXPECT_NEAR(status_at(run, router).mesh_time(), start + 125, 1) << router;
-    EXPECT_NEAR(status_at(run, router).sealed_epoch(), start + 125, 6) << router;
+    EXPECT_NEAR(status_at(run, router).sealed_epoch(), start + 125 - seconds(scenario::kTimeToSeal), 6) << router;
   }
   const Outcome outcome(run.finish());
   EXPECT_EQ(outcome.loss_since(110), 0);

@@ -1,5 +1,6 @@
 // Whose time a mesh takes when hosts boot with wrong clocks, and how it finds the true one again.
 #include "hostile/open_bugs.h"
+#include "hostile/sealing.h"
 
 namespace tallymesh::attack {
 namespace {
@@ -10,7 +11,7 @@ constexpr std::string_view kCoreAndEdges = "pqrabcdez";
 class NineClocks {
  public:
   explicit NineClocks(const std::vector<std::string>& events, const sim::Options& options = {}, int lasts = 120)
-      : run(scenario_of(events, lasts), options) {
+      : run(scenario_of(events, lasts), after_seals(options)) {
     run.run_until(1s);
     start_ = status('a').mesh_time() - 1;
   }
@@ -36,6 +37,11 @@ class NineClocks {
   void resume(std::string_view routers) {
     for (const char router : routers) EXPECT_EQ(run.router(std::string(1, router))->resume(false), "") << router;
   }
+  // Lets the rest of a seal's wait pass.
+  std::string routers_that_go_on_to_seal() {
+    run.run_until(run.now() + scenario::kTimeToSeal);
+    return routers_that([](const auto& one) { return has_a_fresh_seal(one); });
+  }
   // Ends the run.
   std::string routers_that_said(std::string_view words) {
     std::string all;
@@ -49,6 +55,10 @@ class NineClocks {
   sim::Simulation run;
 
  private:
+  static sim::Options after_seals(sim::Options options) {
+    options.begins_with_seals = true;
+    return options;
+  }
   static scenario::Scenario scenario_of(const std::vector<std::string>& events, int lasts) {
     Sketch map;
     map.line({"p", "q", "r", "p"}).line({"a", "p", "b"}).line({"c", "q", "d"}).line({"e", "r", "z"});
@@ -95,8 +105,7 @@ TEST_P(HostsThatBootWithAWrongTime, FindTheTrueOneWithinAMinuteOfNtpAtAllOrAtMor
                      NineClocks::reboot("pqrbdz", 10, GetParam(), at_the_rest_after)});
     mesh.run.run_until(78s);
     EXPECT_EQ(mesh.on_time(), kCoreAndEdges);
-    EXPECT_EQ(mesh.routers_that([](const auto& one) { return std::abs(one.mesh_time() - one.sealed_epoch()) < 6; }),
-              kCoreAndEdges);
+    EXPECT_EQ(mesh.routers_that_go_on_to_seal(), kCoreAndEdges);
   }
 }
 
@@ -234,7 +243,7 @@ TEST(TheOnlyRouterThatKnowsTheTime, SetsAnyNumberRightWhoseDisksRefuteTheirClock
   EXPECT_EQ(mesh.routers_that_said(kStepped), "bcdepqrz");
 }
 
-bool is_sealing(const pb::Status& one) { return std::abs(one.mesh_time() - one.sealed_epoch()) < 6; }
+bool is_sealing(const pb::Status& one) { return one.seals_from() > 0 || has_a_fresh_seal(one); }
 
 // Only a has run on, and it gives the others its history.
 TEST(AMeshWhoseTimeIsAGuess, SealsNothingUntilItIsResumed) {
@@ -243,7 +252,7 @@ TEST(AMeshWhoseTimeIsAGuess, SealsNothingUntilItIsResumed) {
   EXPECT_EQ(mesh.routers_that(is_sealing), "");
   mesh.resume(kCoreAndEdges);
   mesh.run.run_until(55s);
-  EXPECT_EQ(mesh.routers_that(is_sealing), kCoreAndEdges);
+  EXPECT_EQ(mesh.routers_that_go_on_to_seal(), kCoreAndEdges);
   EXPECT_EQ(mesh.routers_that_said("no synchronised clock of this host bears out"), "abcdepqrz");
 }
 
@@ -257,7 +266,7 @@ TEST(AMeshWhoseTimeIsAGuess, SealsNothingIfThatIsBehindEither) {
   EXPECT_EQ(mesh.routers_that(is_sealing), "");
   mesh.resume(kCoreAndEdges);
   mesh.run.run_until(55s);
-  EXPECT_EQ(mesh.routers_that(is_sealing), kCoreAndEdges);
+  EXPECT_EQ(mesh.routers_that_go_on_to_seal(), kCoreAndEdges);
 }
 
 TEST(AMeshWhoseTimeIsAGuess, SealsNothingForARouterThatWasResumedBeforeItTookThatTime) {
@@ -297,7 +306,8 @@ class AMeshWhoseDisksRefuteItsClocks : public testing::Test {
     return *mesh_;
   }
   std::string those_that_sealed_ahead() {
-    return mesh_->routers_that([&](const auto& one) { return one.sealed_epoch() >= began_ + 60; });
+    return mesh_->routers_that(
+        [&](const auto& one) { return std::max(one.sealed_epoch(), one.seals_from()) >= began_ + 60; });
   }
 
  private:
@@ -311,6 +321,7 @@ TEST_F(AMeshWhoseDisksRefuteItsClocks, SealsNoFutureEpochOnTheWordOfFRouters) {
   mesh.resume("q");
   mesh.run.run_until(70s);
   EXPECT_EQ(mesh.routers_that(is_sealing), "pqa") << "nor on that of more";
+  EXPECT_EQ(mesh.routers_that_go_on_to_seal(), "pqa");
 }
 
 TEST_F(AMeshWhoseDisksRefuteItsClocks, SealsNoFutureEpochOnTheWordOfOneWhoseTimeFHostsShare) {
@@ -343,7 +354,7 @@ TEST(AMeshThatHasSealedInTheFuture, IsNotLuredPastThoseSealsByOneRouter) {
     ASSERT_EQ(mesh.run.router("a")->resume(true), "");
   }
   mesh.run.run_until(335s);
-  EXPECT_THAT(mesh.routers_that(is_sealing), testing::AnyOf("a", "pa"));
+  EXPECT_THAT(mesh.routers_that_go_on_to_seal(), testing::AnyOf("a", "pa"));
   EXPECT_EQ(mesh.routers_that_said("past seconds that the mesh has sealed"), "abcdepqrz");
 }
 

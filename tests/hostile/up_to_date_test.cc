@@ -162,9 +162,11 @@ TEST_F(AnOldDiskBesideARestartedRouter, SealsNothingUntilItHasTheConvictionThatI
   ASSERT_FALSE(yard.holds('d', kConviction));
   EXPECT_EQ(yard.running("cd"), "d");
   EXPECT_EQ(yard['c'].seals, 0);
+  EXPECT_EQ(yard.status('c').seals_from(), 0);
   yard.cut_off.clear();
   yard.run(8s);
   EXPECT_TRUE(yard.holds('c', kConviction));
+  yard.run(verdict::kRestOfWait * 1s);
   EXPECT_GT(yard['c'].seals, 0);
 }
 
@@ -174,7 +176,7 @@ TEST_F(AnOldDiskBesideARestartedRouter, NamesItsMissingNeighbourAndSealsAtTheOpe
   Router& waiting = yard['c'].router.value();
   EXPECT_THAT(waiting.resume(false), HasSubstr("only 2 of about 4 routers"));
   EXPECT_EQ(waiting.resume(true), "");
-  yard.run(8s);
+  yard.run(8s + verdict::kRestOfWait * 1s);
   EXPECT_GT(yard['c'].seals, 0);
 }
 
@@ -258,6 +260,7 @@ TEST_P(AnOldOperatorsKey, KeepsAllThatLackAVerdictWaitingThroughRestartsUntilItI
     EXPECT_EQ(yard.running(yard.names).size(), yard.names.size() - lacking.size());
     for (const char name : lacking) {
       EXPECT_EQ(yard[name].seals, 0);
+      EXPECT_EQ(yard.status(name).seals_from(), 0);
       EXPECT_THAT(yard[name].alarms, Contains(HasSubstr("the latest operator.pub and reload"))) << name;
     }
     yard.start(stale);
@@ -295,6 +298,7 @@ TEST_P(AGatewayFromAnOldImage, WaitsAndSoDoesItsLeafThatHasAHistory) {
   EXPECT_EQ(yard.running(yard.names), "abcde");
   for (const char name : {'f', 'g'}) {
     EXPECT_EQ(yard[name].seals, 0) << name;
+    EXPECT_EQ(yard.status(name).seals_from(), 0) << name;
     EXPECT_THAT(yard[name].alarms, Contains(HasSubstr("refused records"))) << name;
   }
   give_latest_key(yard, "f");
@@ -379,7 +383,7 @@ TEST(ALiarThatForgesTheOperatorsSignature, CostsNoEpochAndKeepsNobodyFromCatchin
   const auto lie_for = [&](Duration time) {
     for (; time > 0s; time -= 100ms) yard.say('a', "bcd", forged), yard.run(100ms);
   };
-  yard.run(5s);
+  yard.run(5s + verdict::kRestOfWait * 1s);
   for (const char name : yard.names) yard[name].seals = 0;
   lie_for(10s);
   for (const char name : {'b', 'c', 'd'}) EXPECT_EQ(yard[name].seals, 10) << name;

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "hostile/frame_up.h"
+#include "hostile/sealing.h"
 #include "known_bug.h"
 
 namespace tallymesh::attack {
@@ -53,7 +54,7 @@ TEST(ARouterThatIsNotWhole, WaitsWithAFindingThroughARestartUntilThePardonVoidsI
     EXPECT_THAT(status_of_s3(s3.run).waits_for(), Contains("s2"));
     EXPECT_THAT(verdicts_of_s3(s3.run), Contains("accused:m3:n2")) << "its accusations count meanwhile";
   }
-  EXPECT_EQ(status_of_s3(s3.run).sealed_epoch(), 0);
+  EXPECT_FALSE(has_begun_to_seal(status_of_s3(s3.run)));
   s3.run.wait(12s);
   EXPECT_EQ(status_of_s3(s3.run).state(), "running");
   EXPECT_EQ(status_of_s3(s3.run).lapsed_size(), 0);

@@ -29,15 +29,15 @@ def test_connected_routers_never_seal_different_sets(tmp_path):
     assert_holds(search(tmp_path))
 
 
-def test_nor_do_they_in_a_slow_mesh_if_records_are_late_that_much_sooner(tmp_path):
-    assert_holds(search(tmp_path, "DELTA=2", "EXCESS=1"))
+def test_nor_do_they_if_the_wait_is_longer_than_a_crossing(tmp_path):
+    assert_holds(search(tmp_path, "WAIT=4"))
 
 
 def test_every_router_seals_when_there_is_no_attacker_and_no_fault(tmp_path):
     assert_holds(search(tmp_path, "PEACE"))
 
 
-@pytest.mark.parametrize("weakening", ["NO_SKIP", "NO_QUIET", "DELTA=2", "HIGHEST_ONLY", "SKIP_ON_CHANGE"])
+@pytest.mark.parametrize("weakening", ["NO_SKIP", "NO_QUIET", "WAIT=2", "HIGHEST_ONLY", "SKIP_ON_CHANGE"])
 def test_routers_seal_different_sets_under_a_weaker_rule(tmp_path, weakening):
     assert re.search(r"assertion violated.*was_cut", search(tmp_path, weakening))
 

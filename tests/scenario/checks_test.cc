@@ -41,7 +41,7 @@ class Checks : public testing::Test {
   }
 
   void seal(const std::string& router, Epoch epoch, const std::string& set) {
-    pb::Event& event = log(router, epoch + 3, "epoch");
+    pb::Event& event = log(router, epoch + limits::kSealWait, "epoch");
     event.set_epoch(epoch);
     event.set_excluded(set);
   }

@@ -123,7 +123,7 @@ TEST(ARouterWithOneHonestNeighborInEight, GetsEnoughAttestations) {
     const auto stages = [&](const scenario::Plan& plan, RouterId id) {
       return number(id) == 0 ? std::make_unique<Listener>(heard) : withholders(plan, id);
     };
-    Simulation(dense_mesh(seed, 24), {.stages = stages}).run_until(24s);
+    Simulation(dense_mesh(seed, 24), {.stages = stages, .begins_with_seals = true}).run_until(24s);
     EXPECT_GE(heard.size(), 2 * kWithholders) << seed;
   }
 }

@@ -135,7 +135,7 @@ TEST(AJudgeThatSeesFewRoutersStall, CallsNoneOfItsWaysLossy) {
   known_bug("collapse-at-640", [&] { EXPECT_THAT(verdicts, IsEmpty()); });
 }
 
-TEST(AMeshThatIsShortOfProcessors, SealsNothingSoonAfterARecord) {
+TEST(AMeshThatIsShortOfProcessors, SealsWhatARecordCountsForOnlyOnceAllMustHaveIt) {
   const std::string attack =
       "{at_s: 10, attack: {routers: [{stream: s, hop: 2}], action: drop, rate: 0.05, cover: none}}";
   const Records records = Simulation(ring(starve(kRouters, 0.2) + attack)).finish();
@@ -143,14 +143,19 @@ TEST(AMeshThatIsShortOfProcessors, SealsNothingSoonAfterARecord) {
   for (const auto& [router, rows] : records.events) {
     bool is_lagging = false;
     std::optional<double> stored;
+    std::string set_before;
     for (const auto& [time, event] : rows) {
       if (event.event() == "lagging" || event.event() == "relieved") is_lagging = event.event() == "lagging";
-      if (event.event() == "stored" && is_lagging) stored = time;
-      if (event.event() != "epoch" || !is_lagging || !stored) continue;
-      EXPECT_GE(time - *stored, seconds(limits::kLaggingDelta) - 1) << router;
+      if (event.event() == "stored" && is_lagging && !stored) stored = time;
+      if (event.event() != "epoch") continue;
+      EXPECT_GE(time - event.epoch(), limits::kSealWait - 1) << router;
+      const bool is_new = std::exchange(set_before, event.excluded()) != event.excluded();
+      if (!stored || !is_new || event.epoch() < *stored) continue;
+      EXPECT_GE(time - *stored, seconds(limits::kLaggingDelta)) << router;
       ++checked;
     }
   }
+  EXPECT_THAT(std::ranges::find(records.report.checks, "epochs agree", &scenario::Check::name)->violations, IsEmpty());
   EXPECT_GT(checked, 0);
 }
 

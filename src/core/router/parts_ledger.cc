@@ -40,7 +40,6 @@ void Router::Parts::on_history() {
 void Router::Parts::on_durable(const verdict::Record& record, RouterId from, const verdict::ExcludedSet& before) {
   for (size_t items = record.is_large() ? record.grounds->size() : 1; items > 0; --items)
     links.on_news(topology.size());
-  readiness_.on_record();
   ledger_sync.announce(record, from, record.blames() && blame_in(before) != blame_in(ledger.excluded()));
   obey(before, record.id());
   dates.on_change(before, &record);
@@ -127,6 +126,7 @@ void Router::Parts::on_sealed(Epoch epoch, const std::string& digest) {
   if (!unmarked_until_) host.mark_store();
   sealed_epoch = epoch;
   sealed_set = digest;
+  is_seal_superseded = false;
   journal.epoch(epoch, digest, ledger.deferred());
 }
 

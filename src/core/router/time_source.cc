@@ -16,7 +16,7 @@ constexpr Epoch kSpeakUpBefore = 10;
 constexpr Epoch kCountHostsAt = kTimeRound - limits::kDelta - 1;
 static_assert(kSpeakUpBefore + limits::kDelta < kCountHostsAt);
 
-constexpr Duration kSpentInAdvance = 2 * limits::kPulsePeriod * 1s;  // by the disk, at most
+constexpr Duration kSpentInAdvance = (2 * limits::kPulsePeriod + limits::kDelta) * 1s;  // by the disk at most, and skew
 
 const std::string kShiftKey = std::string(verdict::Ledger::kAsideKeys) + "shift";
 const std::string kUncheckedKey = std::string(verdict::Ledger::kAsideKeys) + "unchecked-clock";
@@ -39,9 +39,10 @@ void TimeSource::on_start(const Ranges& spent, bool has_run_on) {
   if (!spent.empty()) first_spent_ = spent[0].from;
   if (!has_run_on || is_noted_unchecked_) return;
   const MeshTime booted = clock_.mesh_of(Instant(0s));
+  const auto due = [](uint64_t epoch) { return MeshTime(static_cast<int64_t>(epoch + limits::kSealWait) * 1s); };
   for (const auto& range : spent) {
-    const bool has_begun = MeshTime(static_cast<int64_t>(range.from) * 1s) <= clock_.mesh() + kSpentInAdvance;
-    is_checked_ |= has_begun && MeshTime(static_cast<int64_t>(range.to) * 1s) > booted + kSpentInAdvance;
+    const bool has_begun = due(range.from) <= clock_.mesh() + kSpentInAdvance;
+    is_checked_ |= has_begun && due(range.to) > booted + kSpentInAdvance;
   }
 }
 

@@ -11,8 +11,8 @@ namespace tallymesh::verdict {
 
 // A version that is dated more than this many epochs ahead was signed before the clocks went back, so it counts at
 // once. Nobody has to give it a new date, which its author might be away for, and a relay could abuse.
-// A new one is dated delta + 1 ahead, as many epochs are still open, and its author's clock may be ahead by delta.
-inline constexpr Epoch kLongestLead = 2 * (limits::kDelta + 1) + limits::kDelta;
+// A new one is dated delta + 1 ahead of its author's clock, which may be ahead by delta, and the last epochs are open.
+inline constexpr Epoch kLongestLead = (limits::kDelta + 1) + limits::kDelta + (limits::kSealWait + 1);
 
 // Whether that holds for such a record: a verdict without blame, or its lifting.
 inline bool may_count_early(const Record& record) { return !record.slot.empty() && record.complains_of.empty(); }

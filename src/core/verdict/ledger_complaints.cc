@@ -4,7 +4,7 @@
 namespace tallymesh::verdict {
 namespace {
 
-constexpr Epoch kOneLapse = limits::kDelta + 1;  // the epochs that one late record spoils
+constexpr Epoch kOneLapse = limits::kDelta + 1;  // the seconds for which weigh_lateness() sees one late record
 constexpr Epoch kRenewal = 5 * kOneLapse;        // before complaints end, so that the next ones come in time
 
 }  // namespace
@@ -13,14 +13,34 @@ Complaints Ledger::coming_complaints() const {
   return {records_, excluded_, f(), next_epoch(), next_epoch() + kRenewal};
 }
 
+// Of the open epochs up to `latest`. Late records may spoil them one by one, or come seldom and reach far back.
+bool Ledger::are_too_many_spoilt(Epoch latest, const Sources& doubted) {
+  if (doubted.empty()) return false;
+  const Epoch counted = std::exchange(last_spoilt_, latest);
+  bool are_too_many = !late_seconds_.take(clock_.now());
+  for (Epoch epoch = latest; epoch > oldest_open() && epoch != counted; --epoch) {
+    const auto is_doubted = [&](const Source& source) { return doubted.contains(source); };
+    if (epoch < latest && std::ranges::none_of(late_for(epoch), is_doubted)) break;
+    are_too_many |= !spoilt_.take(clock_.now());
+  }
+  return are_too_many;
+}
+
+// Once a second. It looks at an epoch that is far from due, as a complaint saves only those that have yet to begin.
 // A partition's end makes any number of sources late at once, and that is no reason to complain.
-void Ledger::weigh_lateness(const Sources& late, const Sources& doubted) {
+void Ledger::weigh_lateness() {
   const Epoch now = clock_.epoch();
-  const bool are_too_many_spoilt = !doubted.empty() && !spoilt_.take(clock_.now());
+  const Epoch epoch = now - limits::kDelta;
+  if (!may_seal(epoch)) return;
+  const Sources late = late_for(epoch);
+  if (late.empty() && epoch >= complaints_end_) return;
+  const Complaints standing(records_, excluded_, f(), epoch, epoch);
+  const Sources doubted = standing.in_doubt(epoch, late);
+  const bool is_costly = are_too_many_spoilt(epoch, doubted);
   std::erase_if(lateness_, [&](const auto& one) { return now - one.second.last > complaint_life(f()); });
   Sources suspects = doubted;
   std::ranges::copy_if(late, std::inserter(suspects, suspects.end()),
-                       [&](const Source& source) { return due_complaints_.defers(source); });
+                       [&](const Source& source) { return standing.defers(source); });
   suspects.erase(Source());
   if (suspects.empty()) return;
   const Complaints coming = coming_complaints();
@@ -29,8 +49,8 @@ void Ledger::weigh_lateness(const Sources& late, const Sources& doubted) {
     if (now - std::exchange(lateness.last, now) > kRenewal || coming.is_settled(source)) lateness.unanswered = 0;
     lateness.epochs.push_back(now);
     while (now - lateness.epochs.front() > complaint_life(f())) lateness.epochs.pop_front();
-    const size_t forgiven = (kOneLapse + epochs_.excess()) * (1 + due_complaints_.count_borne_out(source));
-    const bool is_habit = lateness.epochs.size() > forgiven && are_too_many_spoilt;
+    const size_t forgiven = kOneLapse * (1 + standing.count_borne_out(source));
+    const bool is_habit = lateness.epochs.size() > forgiven && is_costly;
     if (coming.is_settled(source) || (!is_habit && doubted.contains(source))) continue;
     if (is_called(lateness.unanswered++ / 2)) complain(source);
   }

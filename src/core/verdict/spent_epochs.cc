@@ -68,7 +68,8 @@ Ranges SpentEpochs::ahead(Epoch now) const {
 
 Duration SpentEpochs::arrears_in(const Ranges& epochs, Epoch now) {
   if (!epochs.contains(now)) return 0s;
-  const std::chrono::seconds behind(epochs.within(now, UINT32_MAX, 1)[0].to - now);
+  const uint64_t reached = epochs.within(now, UINT32_MAX, 1)[0].to + limits::kSealWait;  // when the last fell due
+  const std::chrono::seconds behind(reached - now);
   return behind > 1min ? std::chrono::round<std::chrono::minutes>(behind) : 0min;
 }
 

@@ -60,7 +60,7 @@ void Node::run() {
   compromise_.flush();
   recorder_.flush();
   if (phase_ == Phase::kPlaying) recorder_.sample(daemon.router(), customers_.unoffered(), clock_.now());
-  recorder_.write_status(daemon.router());
+  if (phase_ != Phase::kSealing) recorder_.write_status(daemon.router());
 }
 
 bool Node::on_deliver(Bytes packet) {
@@ -69,6 +69,7 @@ bool Node::on_deliver(Bytes packet) {
 }
 
 void Node::on_event(const tallymesh::pb::Event& event) {
+  if (phase_ == Phase::kSealing && !scenario::is_about_a_seal(event)) return;
   pb::Note note;
   if (event.event() == "stored" && !event.id().starts_with("pardon") && !std::exchange(has_told_of_verdict_, true))
     note.set_verdict_stored(true);
@@ -90,7 +91,9 @@ void Node::before_poll(Daemon& daemon) {
   if (is_due(next_orders_, now, kOrdersPeriod)) take_orders();
   wires_.release(daemon);
   customers_.offer_streams(daemon);
-  if (started_at_ != 0 && now >= started_at_ && phase_ != Phase::kOver) play(now);
+  if (started_at_ == 0 || now < started_at_ || phase_ == Phase::kSealing) return;
+  if (phase_ != Phase::kLanding) play(now);
+  if (now > started_at_ + seconds(setup_.scenario().duration + scenario::kTimeToLand)) await_seals();
 }
 
 Instant Node::after_poll(Daemon& daemon) {
@@ -104,7 +107,8 @@ Instant Node::after_poll(Daemon& daemon) {
     scenario::resume_if_due(daemon.router(), setup_.topology().size(), now, is_first);
   }
   if (daemon.config().batch > Duration::zero()) return Instant::max();
-  return std::min(wires_.next_release(), customers_.offers_anything() ? daemon.now() + kTrafficPeriod : Instant::max());
+  const bool is_offering = customers_.offers_anything() && phase_ != Phase::kSealing;
+  return std::min(wires_.next_release(), is_offering ? daemon.now() + kTrafficPeriod : Instant::max());
 }
 
 void Node::take_orders() {
@@ -158,10 +162,15 @@ void Node::play(double now) {
   }
   const Duration elapsed = from_seconds(now - started_at_);
   const Duration duration = setup_.scenario().duration;
-  phase_ = elapsed < duration ? Phase::kPlaying : Phase::kOver;
+  phase_ = elapsed < duration ? Phase::kPlaying : Phase::kLanding;
   customers_.offer_background(*daemon_, std::min(elapsed, duration));
-  if (is_due(next_sample_, now, kSamplePeriod) || phase_ == Phase::kOver)
+  if (is_due(next_sample_, now, kSamplePeriod) || phase_ == Phase::kLanding)
     recorder_.sample(daemon_->router(), customers_.unoffered(), now);
+}
+
+void Node::await_seals() {
+  phase_ = Phase::kSealing;
+  recorder_.write_status(daemon_->router());
 }
 
 void Node::tell_news(double now) {

@@ -16,7 +16,7 @@ class Node final : public Wrapper {
   void run();
 
  private:
-  enum class Phase { kWaiting, kPlaying, kOver };
+  enum class Phase { kWaiting, kPlaying, kLanding, kSealing };
 
   Stage* stage() override { return compromise_.stage(); }
   Duration wall_clock_offset() const override { return wall_clock_offset_; }
@@ -33,6 +33,7 @@ class Node final : public Wrapper {
   void set_switches();
   void submit_pardons(const Cue& cue);
   void play(double now);
+  void await_seals();
   void tell_news(double now);
   bool has_converged();
 

@@ -6,7 +6,7 @@ from bisect import bisect_left
 from collections import Counter, defaultdict
 from itertools import combinations
 
-from record import BLAME, FAILURES, FOREVER, covered, kind, links_of, named
+from record import BLAME, FAILURES, FOREVER, REST_OF_WAIT_S, covered, kind, links_of, named
 
 # The limits. All were taken from the documents before the first run.
 HARM, HARM_S, MINUTE = 0.02, 30, 60  # the brief
@@ -306,7 +306,7 @@ def seals(r):
 def epochs_agree(r):
     for epoch, events in seals(r).items() if r.lives else []:
         split = [f"{one['by']} and {other['by']}" for one, other in combinations(events, 2) if one["excluded"] != other["excluded"]
-                 and other["by"] in r.island(one["by"], r.working_links(one["t"] - 2 * DELTA_S, other["t"]))]
+                 and other["by"] in r.island(one["by"], r.working_links(one["t"] - REST_OF_WAIT_S - 2 * DELTA_S, other["t"] - REST_OF_WAIT_S))]
         yield not split, f"epoch {epoch}, sealed at {r.when(events[0]['t'])}, differs at {split[:3]}"
 
 
@@ -334,10 +334,12 @@ def all_hold_the_same(r):
 @promise(18)
 def sealing_goes_on(r):
     for life in r.lives:
-        router, times = life["router"], [event["t"] for event in r.said("epoch", by=life["router"])]
+        router = life["router"]
         for start in range(int(life["t"]) + RETURN_S, int(min(life["until"], r.end)) - SEAL_S, SEAL_S) if router in r.correct else []:
-            if len(r.island(router, r.working_links(start, start + SEAL_S))) > 1 and not r.during(start, start + SEAL_S, ["clock_back"]):
-                yield any(start <= t <= start + SEAL_S for t in times), f"{router} sealed nothing in the 15 s from {r.when(start)}"
+            sealed = bool(r.seals_of(router, start, start + SEAL_S))
+            until = min(start + SEAL_S + (0 if sealed else REST_OF_WAIT_S), r.end)  # a fault during their wait may void its epochs
+            if len(r.island(router, r.working_links(start, until))) > 1 and not r.during(start, until, ["clock_back"]):
+                yield sealed, f"{router} sealed nothing in the 15 s from {r.when(start)}"
 
 
 @promise(19)

@@ -9,6 +9,7 @@ from typing import Any
 from load_plays import ONE_WAY
 from mesh import USUAL, Mesh, stream
 from plays import convict, finish, hold
+from record import REST_OF_WAIT_S
 from second_rig import add_wire, asking, expect, expect_of_shell, harmless, lose_power, play, restart_drained
 from second_rig import watch_wires
 
@@ -62,18 +63,19 @@ def verdicts(m: Mesh) -> None:
     finish(m, 55)
 
 
-@play(150)
+@play(184)
 def power_cut(m: Mesh) -> None:
     """All routers are stopped for a while. Then all hosts lose power, and z stays away, while p1 attacks.
     At last all come back with empty disks, eight days after the mesh was made."""
     m.build(real_disks=True, compromised=["p1"])
-    m.traffic(145, [each for each in USUAL if "z" not in (each["ingress"], each["egress"])] + [stream("by", "b", "y")])
+    m.traffic(179, [each for each in USUAL if "z" not in (each["ingress"], each["egress"])] + [stream("by", "b", "y")])
     m.at(3)
     with m.partition("z"):
         hold(m.crashed(*m.routers, how=signal.SIGTERM), 15)
         time.sleep(1)
         others = [router for router in m.routers if router not in ("z", "p1")]
         hold(m.fault("must_seal", others, row=69), 15)
+        time.sleep(REST_OF_WAIT_S)
         lose_power(m, *m.routers)
         with m.fault("must_wait", m.routers, row=68):
             time.sleep(8)
@@ -90,7 +92,7 @@ def power_cut(m: Mesh) -> None:
         hold(m.fault("must_seal", others, row=68), 15)
         expect(m, 68, ["y"], "show exclusions", says="(accused|convicted):.*p1")
     m.order("p1", "none")
-    m.at(105)
+    m.at(105 + 2 * REST_OF_WAIT_S)
     with m.crashed(*m.routers, disk="empty"):
         m.ntp = 8 * 86400
         m.clocks = dict.fromkeys(m.routers, m.ntp)
@@ -99,7 +101,7 @@ def power_cut(m: Mesh) -> None:
         expect(m, 70, ["a"], "show exclusions", 3)
     expect(m, 70, ["a"], "resume")
     hold(m.fault("must_seal", others, row=70), 15)
-    m.at(146)
+    m.at(180)
 
 
 @play(195)

@@ -93,7 +93,7 @@ def demanded(r: Record, row: int) -> Cases:
         yield from all_arrive(r, during)
     for during in r.notes("fault", kind="must_seal", row=row) + r.notes("fault", kind="must_wait", row=row):
         for router in during["routers"]:
-            seals = r.said("epoch", by=router, since=during["t"], until=during["until"])
+            seals = r.seals_of(router, during["t"], during["until"])
             waits = not seals and "tally resume" in alarms(r, router, during["t"])
             yield (waits if during["kind"] == "must_wait" else bool(seals),
                    f"{router} sealed {len(seals)} epochs from {r.when(during['t'])}; it waited with an alarm: {waits}")
