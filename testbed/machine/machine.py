@@ -8,10 +8,12 @@ import os
 import struct
 import subprocess
 import tempfile
+import threading
 import time
 from pathlib import Path
 
 Word = str | Path
+ONE_WORKSHOP = threading.Lock()  # or threads would each make one, and all but the last be removed while in use
 
 
 @functools.cache
@@ -33,7 +35,8 @@ class Machine:
     def __init__(self, mark: Path) -> None:
         self.mark = mark
         self.boot: list[str] = []
-        descriptor, self.clock = tempfile.mkstemp(dir=workshop().name)
+        with ONE_WORKSHOP:
+            descriptor, self.clock = tempfile.mkstemp(dir=workshop().name)
         os.fchmod(descriptor, 0o644)
         os.close(descriptor)
         self.set_clock(synchronised=True)
