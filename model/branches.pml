@@ -12,7 +12,7 @@
  * STALE_TAG     a start that is not whole leaves the earlier tag on the disk, for a whole one to take up
  * BY_CHANCE     branches rank by their tags alone
  * NO_REDECLARE  an author lets its evicted verdict go
- * FORGETFUL=2   as many forgetful starts as there are branches: this is the known issue old-disk-lifts
+ * FORGETFUL=2   as many forgetful starts as there are branches: this is the limit old-disk-lifts
  */
 #define VERSIONS 5
 #define KEEP 2

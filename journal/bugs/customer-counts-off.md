@@ -1,7 +1,7 @@
 # customer-counts-off: an accomplice is said to have hurt the dropper's victim
 
-**State:** partly fixed; the rest was tried and failed.
-**Known issue:** If one compromised router drops packets and its neighbour only lies for it, `tally explain` lists the victim under the neighbour's verdict, and can only add that the router before it may have done the damage.
+**State:** partly fixed; the rest is impossible.
+**Limit:** If one compromised router drops packets and its neighbour only lies for it, `tally explain` lists the victim under the neighbour's verdict, and can only add that the router before it may have done the damage.
 
 **How it showed.** A tester found three admissions in the guides and the journal.
 
@@ -20,3 +20,7 @@
 The ingress cannot tell more: a run in which `kansas-city` dropped alone gave it the very same places.
 
 **Test.** `test_an_accomplice_that_only_lies_is_not_said_to_have_hurt_the_victim`, in `tests/e2e/test_answers_open_bugs.py`, is expected to fail.
+
+**The argument, checked.** It stands. Two compromised neighbours share their keys, and nobody else sees the link between them. So they can sign the very same statements whichever of them drops.
+The test asks that the liar's verdict list no victim. The same answer would then go out when the liar is the dropper, and promises 39 and 74 want the victim named.
+The expected failure first asserts that both routers are named, in the JSON and in the text.

@@ -1,7 +1,7 @@
 # empty-disk-seals-twice: an epoch is sealed twice, differently
 
 **State:** partly fixed; the rest is impossible.
-**Known issue:** If every router loses its disk or is restored from an older copy, all clocks go back too, and the operator then runs `tally resume`, old epochs are sealed again, perhaps with another set. `tally resume --dry-run` shows the time by which they would be.
+**Limit:** If every router loses its disk or is restored from an older copy, all clocks go back too, and the operator then runs `tally resume`, old epochs are sealed again, perhaps with another set. `tally resume --dry-run` shows the time by which they would be.
 
 **What is left.** Nothing is sealed after such a loss until [the operator's word](../the-operators-word.md), whatever `require_ntp` and the time servers say. After it, the routers have the inputs of a first boot, at which they must seal.
 `SealsNoEpochAgainThoughItDoesWithoutNtp` holds, and `SealsNoEpochAgainThoughTheOperatorResumesItByThatTime` is expected to fail.
@@ -34,3 +34,7 @@ A tester checked that `stored-beyond-the-horizon` still guards what it was kept 
 
 **In random runs.** Seed 92000075 seals six epochs while the clocks are 30 s ahead, puts them right, and then restores all five disks from second 0. Those epochs are sealed again, without two `unstable` verdicts, on 6 seeds of 6; with one disk kept, on none.
 By reading, the week is no bound there: a restored disk has had a history, and so needs no word of the operator. No input tells it from a disk that was kept.
+
+**The argument, checked.** It stands. A first boot must seal once the operator says so, and this is a first boot in every input. A counter in hardware, or a note in the operator's folder, is one more disk that can be lost or restored.
+To name each history by a random number would only rename the second seal of the same second.
+`SealsNoEpochAgainThoughItDoesWithoutNtp` asserts that no epoch is sealed again without the word.

@@ -33,3 +33,7 @@ The two edited `Ledger.SkipsEpochsForALateVerdict*` tests demand the same number
 A tester read the marked seal and the forgiveness of complaints, and found no fault, but played no late author on real processes.
 A tester found that the audit's check on seals had come to accept any seal that names a source as left out. It now does so only if that source has a compromised router (`test_promise_audit.py -k only_the_records`).
 Another read that mend: it excuses less than before and nothing more. It would also fail a run in which a correct source is left out, as the Cost above allows.
+
+**The argument, tried.** **A second reader does not agree that this is no fault, so it stays a known issue.** It is no wrong answer: a `partial-` seal says what it lacks, and `tally agree` compares all that is obeyed.
+But promise 4 is about the whole excluded set. While a source is deferred, routers can obey different sets in one epoch, and one attacker can have correct sources left out of the seal.
+Nor is it impossible: signed relays over `f` + 1 rounds would seal those records too. They were put aside for the time that they take, which is no proof.

@@ -25,3 +25,6 @@ Counts and the record of harm would need a copy elsewhere; Prometheus has one of
 The rest could be copied to neighbours, sealed against them, at up to 64 MB for each copy. That is a new protocol, and was not tried.
 
 A second reader checked the changed tests, and found [neighbors-drain-of-another-mesh](neighbors-drain-of-another-mesh.md) and [thiefs-drain-outbids-an-undo](thiefs-drain-outbids-an-undo.md).
+
+**The argument, tried.** **The proof fails, so this stays a known issue.** It was put as: what a cut-off router counts is on one disk, and forwarding may not wait for a copy. That is true, but covers only what was counted since the last copy could have left.
+A router that was never cut off also loses all its counts and its day of harm. A sealed copy at its neighbours, or at a NOC, would keep all but the last minute, and breaks no promise: it costs bytes and a protocol. The counts cannot be worked out again.

@@ -1,7 +1,7 @@
 # old-disk-lifts: a router that is restored from a backup lifts its own newer verdict at every router
 
 **State:** partly fixed; the rest is impossible.
-**Known issue:** A `lossy` or `unstable` verdict is lost if its author loses it with its disk, and then starts four more times without having heard of it, each time with another old or empty disk or with a verdict for every slot. The next offence gives it again.
+**Limit:** A `lossy` or `unstable` verdict is lost if its author loses it with its disk, and then starts four more times without having heard of it, each time with another old or empty disk or with a verdict for every slot. The next offence gives it again.
 
 **How it showed.** A tester backed up z while its first slot held a passing `unstable`. Later z put `lossy:q3:z` into that slot. z and a neighbour were restored, and for 4 s reached only each other.
 When the cut healed, every router readmitted `lossy:q3:z`, 5.5 s after it was given.
@@ -26,3 +26,9 @@ Its cost: a router that reboots often reaches its bound of 128 lifted records so
 To wait for most of the mesh would end it, but for a verdict that only a minority holds. Then no dropper is excluded in a small partition, or in a mesh that waits for its operator, however long that lasts. A verdict that comes again at the next offence is the smaller loss.
 
 **A second reader** saw the tests of the last fix fail without it. The edited tests fill every slot, and so reach the same evictions as before.
+
+**The argument, checked.** It stands, but had a gap. "Something must go" does not say why it is the one standing verdict, when in the test all that outranks it is lifted. Could a lifting go in its place?
+A lifting must be remembered, or a liar replays its verdict for ever. With bounded storage, routers must then refuse some versions by rank alone, and an author that has forgotten cannot rank its new ones below the old.
+A router that already holds the old verdict could keep it. But one that gets it later cannot tell it from a replay, so the two would differ for good, against promise 4. Nor can the author tell, if it is handed back.
+To widen what is evicted to the author's link would call a sound link `lossy` for a crash. More branches only raise the four.
+The expected failure now also asserts that nothing takes the verdict's place, and that it stands when it is given again.

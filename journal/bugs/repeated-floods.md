@@ -19,3 +19,6 @@ And the portion that is sent on at once grew while the router discarded, so that
 And no wish can help a router that needs longer than the dead time to send the first train.
 
 **A second reader.** The old test kept its floods and its limit, but now has quiet cores, which is easier. It was expected to fail, and the crowded case still is, in the new test. So nothing is hidden, as long as both stay.
+
+**One verdict, traced.** The verdict was true. A second reader ran the test's four rows on one core, on release 0.3.0, and read each router's counters about once a second. All four had `unstable` links, and one got `lossy:b:slow:z`, from z, for "too many of its packets are not confirmed".
+That came 7 s into the cycle of the fifth flood. In the 6 s around that flood z put 877 packets on its link to the slow router, which passed 724 on to b: 17% were lost. Since the start it was 1,110 of 7,440. The other way, z got 345 of the 2,654 that b sent. What the senders' own queues dropped is in none of these figures.

@@ -1,7 +1,7 @@
 # short-cut-fails-a-long-link: a long link no longer outlasts a short blackout
 
-**State:** not reached.
-**Known issue:** A link of about 60 to 170 ms fails in a blackout of half a second, which it used to outlast. With `dead_time_ms: 50`, a wire that loses in bursts makes it `unstable` more often too.
+**State:** no fault.
+**Limit:** A link of about 60 to 170 ms fails in a blackout of half a second, which it used to outlast. With `dead_time_ms: 50`, a wire that loses in bursts makes it `unstable` more often too.
 
 **How it showed.** A second reader measured the cost of the fix for [long-link-one-cut](long-link-one-cut.md) against a build without it. It is largest from 61 to about 170 ms, where links used to outlast more. Each cut below is longer than the dead time.
 
@@ -20,3 +20,7 @@ At the default, cuts of one direction for 0.7 to 0.85 s at 200 to 260 ms gave 5 
 **Why the fix stays.** Without it, one cut of such a link gives a sound segment `unstable` or `lossy` at the default settings, for up to ten minutes.
 
 **Test.** `AShortCutOfOneWayOfALongLink.DoesNotFailIt` is expected to fail.
+
+**The argument, checked.** It is no fault. The test cuts the link for 0.6 s, and its round trip and dead time come to 0.45 s. Promise 32 wants such a link to go down, and the 1.3 s without delivery are within the 3 s of promise 20.
+A link that keeps failing is `unstable` by the same rule as a short one, and that blames nobody. That a long link once outlasted more was never promised.
+The expected failure first asserts that there is no verdict, and no loss from 2 s after the cut began.

@@ -1,7 +1,7 @@
 # stale-pardon: pardoning one router lifted another's conviction
 
-**State:** partly fixed; the rest was tried and failed.
-**Known issue:** A pardon still lifts a conviction that rests on the pardoned key if no router asked has told of it, and it came in the moment before the pardon, is held only by routers of which no three are linked, convicts aside, or `--despite-partition` was given; if all that are asked lie, and the operator's folder is not at hand, they can also hide routers by showing old certificates. The routers that held it then call it `lapsed`, raise an alarm and avoid the convict, until `tally pardon --uphold` brings it back or `--lift` gives it up. Other routers may send traffic through it meanwhile.
+**State:** partly fixed; the rest is impossible.
+**Limit:** A pardon still lifts a conviction that rests on the pardoned key if no router asked has told of it, and it came in the moment before the pardon, is held only by routers of which no three are linked, convicts aside, or `--despite-partition` was given; if all that are asked lie, and the operator's folder is not at hand, they can also hide routers by showing old certificates. The routers that held it then call it `lapsed`, raise an alarm and avoid the convict, until `tally pardon --uphold` brings it back or `--lift` gives it up. Other routers may send traffic through it meanwhile.
 
 **How it showed.** y was convicted with x as a witness. The operator pardoned x through a router that was behind, or lied, or with a
 file from `keygen --replace`. Every router then lifted y's conviction. It broke row 16 of the promise check in 7 runs of 7.
@@ -76,3 +76,8 @@ So [the patch](stale-pardon.patch) takes the largest quorum, and signs nothing w
 - A conviction that came while the pardon was being signed still fell (`-k while_the_pardon_is_signed`).
 
 To close that too, convictions by witnesses would have to wait for a quorum as well. A milder form of that wait [let `f` silent routers keep one back](dead-keys-convict.md). So the patch was not kept.
+
+**The argument, checked.** It stands, for any conviction that the operator has not heard of. A second reader tried to have a quorum countersign each conviction. That fails when the pardon is on the smaller side of a split:
+that side would have to accept the larger one's finding, which the dead key may have forged, and promise 42 says that the key is dead there.
+The race alone could be closed, by a first step that stops new findings with that witness. But such a conviction would then never be drawn, which is worse: today the command fails, and prints the one that brings it back. Nothing is lost or misstated.
+`test_lapsed.py -k unawares` asserts the lapse in each answer and through a restart, and that the same evidence verifies once it is upheld. `test_pardon_reach.py -k while_the_pardon_is_signed` has the race.

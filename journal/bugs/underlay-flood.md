@@ -38,3 +38,6 @@ A shared device could be guarded only by shaping it in the kernel, with the link
 So an operator who knows the rate can guard a shared device. A default cannot: too high a guess guards nothing, and a low one, such as a link's certified share of the device, throttles the customers. It was not built into `tallyd`.
 
 The guard for wires in doubt had [a second reader](../locked-firewall.md#a-second-reader) too.
+
+**One verdict, traced.** The verdict was true. The test counts only leaked packets, so a second reader ran its two routers with a third as the ingress, on release 0.3.0: a wire shaped to 10 Mbit/s and certified for 9, a customer's stream of about 800 packets a second over it, and 20 Mbit/s sent through the egress onto that wire.
+`lossy:a:b` came after 9.0 s, as "the wire keeps needing repair". In the first 10 s the wire dropped 12,591 packets, the link repaired 1,926 datagrams and gave up 32, and 3,357 of the customer's 7,725 packets arrived. Most of the rest overflowed the link's own queue. In the 3 s before, nothing was lost. One run.

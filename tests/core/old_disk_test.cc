@@ -259,6 +259,10 @@ TEST_F(AnAuthor, LosesNoVerdictInFourStartsThatHaveForgottenItAndUseEverySlot) {
   use_every_slot_in(4);
   heal();
   known_bug("old-disk-lifts", [&] { EXPECT_THAT(mesh_.ids(), ElementsAre("lossy:a:b")); });
+  EXPECT_THAT(mesh_.ids(), IsEmpty()) << "nothing else takes its place";
+  declare(1);  // at the next offence
+  heal();
+  EXPECT_THAT(mesh_.ids(), ElementsAre("lossy:a:b"));
 }
 
 TEST_F(AnAuthor, DeclaresAgainOnlyItsOwnLinksThatTheFirstVersionLeftLossy) {

@@ -18,5 +18,7 @@ def test_an_accomplice_that_only_lies_is_not_said_to_have_hurt_the_victim(tmp_pa
     stories = json.loads(tally("explain", "--json", "--run", tmp_path / "run").stdout)["verdicts"]
     [conviction] = [story for story in stories if story["id"] == "convicted:kansas-city"]
     assert conviction["hurt"]["blamed_too"] == ["denver"] and "a liar can cover for" in conviction["suspected"]
+    told = " ".join(tally("explain", "kansas-city", "--run", tmp_path / "run").stdout.split())
+    assert "Another verdict blames denver, where that may have been done." in told
     with known_bug("customer-counts-off"):
         assert conviction["harm"] == []

@@ -225,6 +225,8 @@ def wipe_a_after_a_rotation_with_a_gap(laptop: Laptop) -> None:
 
 def test_a_wiped_router_does_not_run_without_a_conviction_that_the_rotation_has_left_out(laptop: Laptop) -> None:
     wipe_a_after_a_rotation_with_a_gap(laptop)
+    refused = tally("show", "exclusions", laptop.sockets()[0], check=False)
+    assert (refused.returncode, refused.stdout) == (3, "") and "a has not caught up" in refused.stderr
     with known_bug("rotation-leaves-a-gap"):
         assert laptop.mesh["a"].excluded() == VERDICT
 

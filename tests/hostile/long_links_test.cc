@@ -67,6 +67,8 @@ TEST(OneCutOfOneWayOfALongLink, GivesNoVerdict) {
 
 TEST(AShortCutOfOneWayOfALongLink, DoesNotFailIt) {
   const Outcome outcome = play(over_a_link_of(100, 200, "{at_s: 8, cut: [[a, b]], one_way: true, for_s: 0.6}"));
+  EXPECT_THAT(outcome.verdicts(), IsEmpty());
+  EXPECT_EQ(loss_between(outcome, 10, 28), 0);
   known_bug("short-cut-fails-a-long-link", [&] { EXPECT_EQ(outcome.failures_of_correct_links(), 0); });
 }
 
