@@ -55,6 +55,16 @@ TEST_F(DatabaseTest, AWriteIsInTheFilesBeforeTheDatabaseIsClosed) {
   EXPECT_EQ(Database(copy.path()).entries(), (Entries{{"verdict", "x"}}));
 }
 
+TEST_F(DatabaseTest, NeedsNoTemporaryFileToWriteALargeEntryAgain) {
+  Database(folder.path()).write({{"large", std::string(300'000, 'a')}});
+  const TempFolder temporary;
+  fs::last_write_time(temporary.path(), fs::file_time_type());
+  sqlite3_temp_directory = sqlite3_mprintf("%s", temporary.path().c_str());
+  Database(folder.path()).write({{"small", "b"}});
+  sqlite3_free(std::exchange(sqlite3_temp_directory, nullptr));
+  EXPECT_TRUE(fs::last_write_time(temporary.path()) == fs::file_time_type());
+}
+
 TEST_F(DatabaseTest, RefusesAFolderThatAnotherHasTaken) {
   const Database first(folder.path());
   EXPECT_THROW(Database{folder.path()}, std::runtime_error);
