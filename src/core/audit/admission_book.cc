@@ -38,7 +38,7 @@ std::string AdmissionBook::signed_entry(pb::KeptAdmissions kept) {
 }
 
 void AdmissionBook::store(std::string_view key, const std::string& value, bool is_urgent) {
-  is_urgent ? context_.ledger.store_aside(key, value) : context_.ledger.store_at_leisure(key, value);
+  is_urgent ? void(context_.ledger.store_verdict(key, value)) : context_.ledger.store_aside(key, value);
 }
 
 void AdmissionBook::append(pb::KeptAdmissions changes, bool is_urgent) {

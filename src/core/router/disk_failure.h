@@ -1,4 +1,4 @@
-// A router that cannot write seals nothing, but forwards as before while it lacks nothing. Once a verdict or an order
+// A router that cannot write seals nothing, but forwards as before while it lacks nothing. Once a verdict
 // waits for the disk, it can neither obey nor relay that, and so must connect nobody. It advertises that it is leaving,
 // relays what is still on its way, and then keeps its links down until the disk works again.
 #pragma once
@@ -53,7 +53,7 @@ class DiskFailure {
 
   void leave_if_it_must() {
     if (!has_failed_ || has_left_ || is_leaving() || ledger_.is_stored(ledger_.last_urgent_ticket())) return;
-    journal_.note("alarm", "a verdict or an order waits for the disk: all links are down until that works again");
+    journal_.note("alarm", "a verdict waits for the disk: all links are down until that works again");
     leave_at_ = clock_.now() + kTimeToLeave;
     flooding_.set_leaving(true);
   }

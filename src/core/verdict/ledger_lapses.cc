@@ -40,10 +40,7 @@ void Ledger::review_lapses() {
   if (lapses_.review()) listener_.on_lapses_changed(before);
 }
 
-uint64_t Ledger::store_note(const std::string& key, const std::string& value) {
-  store_aside(key, value);
-  return last_ticket_;
-}
+uint64_t Ledger::store_note(const std::string& key, const std::string& value) { return store_verdict(key, value); }
 
 bool Ledger::is_about_to_convict(const Record::Party& convict) const {
   return std::ranges::any_of(pending_, [&](const Pending& one) {
