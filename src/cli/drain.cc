@@ -15,6 +15,7 @@ namespace {
 
 constexpr Duration kLeastQuiet = limits::kDrainNotice + 500ms;
 constexpr Duration kMostQuiet = 2min;  // whatever the router says
+constexpr Duration kTimeToStore = 5s;
 constexpr Duration kBetweenLooks = 100ms;
 
 struct DrainRequest {
@@ -46,11 +47,7 @@ bool traffic_leaves(const incident::Contact& router, const DrainRequest& request
 }
 
 void give_drain(const incident::Contact& router, const DrainRequest& request) {
-  const Json status =
-      router.client.status();  // a router that is paused would obey when it resumes, so it is told nothing
-  if ((request.keep || request.wait || !request.neighbor.empty()) && !status.contains("drain_lasts"))
-    throw ControlError(router.name +
-                       " runs a tallyd that is too old for --link, --keep and --wait; use `tally drain && sleep 3`");
+  router.client.status();  // a router that is paused would obey when it resumes, so it is told nothing
   try {
     router.client.call(
         {{"command", "drain"}, {"drained", !request.undo}, {"neighbor", request.neighbor}, {"keep", request.keep}});
@@ -58,6 +55,22 @@ void give_drain(const incident::Contact& router, const DrainRequest& request) {
     throw Unreachable(fmt::format("{} has not confirmed the order, but may yet obey it; see `tally show status` ({})",
                                   router.name, error.what()));
   }
+}
+
+bool a_neighbor_stores_it(const incident::Contact& router) {
+  const auto deadline = std::chrono::steady_clock::now() + kTimeToStore;
+  while (incident::status_in(router.client.status()).drains_stored_by().empty()) {
+    if (std::chrono::steady_clock::now() > deadline) return false;
+    std::this_thread::sleep_for(kBetweenLooks);
+  }
+  return true;
+}
+
+ExitStatus await_quiet(const incident::Contact& router, const DrainRequest& request) {
+  if (traffic_leaves(router, request)) return print_line("The traffic has left."), kSuccess;
+  print_warning(fmt::format("traffic still crosses it after {}, and may have no other way; it stays drained",
+                            duration_text(request.timeout_s)));
+  return kCheckFailed;
 }
 
 ExitStatus drain(const DrainRequest& request, const Target& target) {
@@ -69,16 +82,16 @@ ExitStatus drain(const DrainRequest& request, const Target& target) {
   const std::string subject = is_link ? fmt::format("The link {} - {}", router.name, request.neighbor) : router.name;
   if (request.undo) {
     print_line(subject + (is_link ? " is no longer drained at this end." : " carries transit traffic again."));
-    return kSuccess;
+  } else {
+    print_line(fmt::format("{} is drained: {}traffic is leaving it. To undo: tally drain {}{} --undo", subject,
+                           is_link ? "" : "transit ", router.name, is_link ? " --link " + request.neighbor : ""));
   }
-  print_line(fmt::format("{} is drained: {}traffic is leaving it. To undo: tally drain {}{} --undo", subject,
-                         is_link ? "" : "transit ", router.name, is_link ? " --link " + request.neighbor : ""));
-  if (!request.wait) return kSuccess;
   std::fflush(stdout);
-  if (traffic_leaves(router, request)) return print_line("The traffic has left."), kSuccess;
-  print_warning(fmt::format("traffic still crosses it after {}, and may have no other way; it stays drained",
-                            duration_text(request.timeout_s)));
-  return kCheckFailed;
+  const ExitStatus status = request.wait ? await_quiet(router, request) : kSuccess;
+  const bool lasts = request.keep || request.undo || is_link;
+  if (!lasts || a_neighbor_stores_it(router)) return status;
+  print_warning(fmt::format("no neighbour has stored this yet, so it would be lost with the disk of {}", router.name));
+  return status == kSuccess ? kRunFailed : status;
 }
 
 }  // namespace

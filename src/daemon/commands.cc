@@ -73,7 +73,7 @@ Json events(const CommandTarget& target, const Json& request) {
 Json route_of(const CommandTarget& target, const Json& request) {
   const Buffer packet = empty_udp_packet(address_in(request.at("source")), address_in(request.at("destination")));
   Json names = Json::array();
-  for (const RouterId id : target.router.route_of(packet)) names.push_back(target.router.name_of(id));
+  for (const RouterId id : target.router.forecast_route(packet)) names.push_back(target.router.name_of(id));
   return {{"routers", names}};
 }
 

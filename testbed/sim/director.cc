@@ -29,7 +29,7 @@ void Director::wind_down(Duration now) {
 }
 
 Route Director::route_of(size_t stream) const {
-  const Router* ingress = machine(scenario_.traffic.streams[stream].from).router();
+  Router* ingress = machine(scenario_.traffic.streams[stream].from).router();
   return ingress ? ingress->route_of(scenario::sample_packet(world_.plan, stream)) : Route{};
 }
 

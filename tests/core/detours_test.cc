@@ -18,7 +18,7 @@ FluidMesh many_ways(double home_mbps, double detour_mbps, int egresses) {
 
 std::set<Route> detours_in_use(FluidMesh& mesh) {
   std::set<Route> routes;
-  for (const Steering::Entry& entry : mesh.steering(0).entries()) {
+  for (const Forecast::Entry& entry : Forecast(mesh.steering(0)).entries()) {
     if (number(entry.egress) >= kFirstEgress && entry.route[1] != RouterId{1}) routes.insert(entry.route);
   }
   return routes;
@@ -86,7 +86,8 @@ TEST(AFlowThatFitsNoWay, StaysSpreadWhenAWiderHomeComesBackThatItDoesNotFitEithe
 }
 
 size_t routes_in_use(FluidMesh& mesh) {
-  return std::ranges::count(mesh.steering(0).entries(), wire::router_id(kFirstEgress), &Steering::Entry::egress);
+  return std::ranges::count(Forecast(mesh.steering(0)).entries(), wire::router_id(kFirstEgress),
+                            &Forecast::Entry::egress);
 }
 
 // One flow, which fits its home and one longer way, and is four times as large as any other.

@@ -189,7 +189,7 @@ TEST(ALossySegment, MovesNothingUnharmedInAFullMeshThoughADoubtOfOurOwnDoes) {
   mesh.declare(verdict::Verdict::kLossy, route({3, 1, 5}));
   mesh.run(30s);
   EXPECT_EQ(mesh.probes, 0);
-  mesh.steering(0).shunned().doubt(RouterId{9}, RouterId{1}, mesh.now() + 1min);
+  mesh.steering(0).shunned().doubt(RouterId{1}, {route({0, 1, 9}), mesh.now()}, mesh.now() + 1min);
   mesh.run(15s);
   EXPECT_NEAR(mesh.share_through(0, 9, 2), 1, 1e-6);
 }

@@ -21,7 +21,7 @@ def start_and_drain_alone(line: Line, *words: str) -> None:  # noqa: F811
     for name in "ac":
         line.processes[name].send_signal(signal.SIGSTOP)
     line.start("b")
-    tally("drain", *words, *line.sockets("b"))
+    assert tally("drain", *words, *line.sockets("b"), check=False).returncode == (3 if words else 0)
     for name in "ac":
         line.processes[name].send_signal(signal.SIGCONT)
     wait_until(lambda: line.status("b")["links_up"] == 2, 60)
@@ -109,15 +109,17 @@ def test_a_link_that_lost_large_datagrams_does_not_come_back_as_drained(tmp_path
 
 
 def drain_b(line: Line, heard_by: str) -> None:  # noqa: F811
-    tally("drain", "--keep", *line.sockets("b"))
+    assert tally("drain", "--keep", *line.sockets("b"), check=False).returncode == (0 if heard_by else 3)
     for name in heard_by:
         wait_until(lambda: [one for one in ask(line.socket(name), "status", full=True)["routers"] if one["drained"]])
         tally("drain", "--undo", *line.sockets(name))  # which returns once all is on its disk
 
 
-def give_b_a_new_key_and_disk(line: Line, catching_up: str = "") -> None:  # noqa: F811
+def give_b_a_new_key_and_disk(line: Line, catching_up: str = "", backup: Path | None = None) -> None:  # noqa: F811
     line.switch_off("b")
     shutil.rmtree(line.folder / "b/state")
+    if backup:
+        shutil.move(backup, line.folder / "b/state")
     tally("keygen", "--replace", "b", "--out", line.keys)
     words = ["--file", line.keys / "pardons/b-2.pardon", "--keys", line.keys, "--despite-partition"]
     if catching_up:
@@ -150,6 +152,38 @@ def test_a_lasting_drain_outlasts_the_disk_and_the_key_until_it_is_undone(line: 
     line.install("b")
     wait_until(lambda: line.status("b")["links_up"] == 2, 60)
     assert not line.status("b")["drain_lasts"]
+
+
+@pytest.mark.parametrize("earlier, later", [("--undo", "--keep"), ("--keep", "--undo"), ("--keep", "--keep")])
+def test_the_latest_drain_or_undo_outlasts_a_backup_and_a_new_key(
+        line: Line, earlier: str, later: str) -> None:  # noqa: F811
+    def is_stored_by_both() -> bool:
+        return bool(line.status("b")["drains_stored_by"] == ["a", "c"])
+
+    line.bring_up("abc")
+    tally("drain", earlier, *line.sockets("b"))
+    line.kill("b")
+    shutil.copytree(line.folder / "b/state", line.folder / "backup")
+    line.start("b")
+    line.await_seals("b")
+    tally("drain", later, *line.sockets("b"))
+    wait_until(is_stored_by_both)
+    give_b_a_new_key_and_disk(line, backup=line.folder / "backup")
+    assert line.status("b")["drain_lasts"] == (later == "--keep")
+    assert ("under its earlier key" in (line.folder / "b/events.jsonl").read_text()) == (earlier != later)
+    wait_until(is_stored_by_both)
+
+
+def test_a_drain_that_is_confirmed_outlasts_the_disk_and_a_loss_of_power_at_once(line: Line) -> None:  # noqa: F811
+    line.bring_up("abc")
+    tally("drain", "--keep", *line.sockets("b"))
+    for name in "acb":
+        line.kill(name)
+    shutil.rmtree(line.folder / "b/state")
+    for name in "acb":
+        line.start(name)
+    wait_until(lambda: line.status("b")["links_up"] == 2, 60)
+    assert line.status("b")["drain_lasts"]
 
 
 def test_one_neighbour_with_the_word_of_a_dead_key_drains_no_router(line: Line) -> None:  # noqa: F811
@@ -211,7 +245,7 @@ def test_a_stolen_key_gives_no_drain_that_outlasts_its_pardon_and_an_undo(line: 
     have_a_keep_a_drain_with_the_highest_version(line)
     line.start("a")
     restart_b()
-    tally("drain", "--keep", *line.sockets("b"))  # which returns once all is on its disk
+    assert tally("drain", "--keep", *line.sockets("b"), check=False).returncode == 3  # a keeps the thief's
     tally("keygen", "--replace", "b", "--out", line.keys)
     assert ask(line.socket("a"), "pardon", pardon=(line.keys / "pardons/b-2.pardon").read_bytes().hex()) == {}
     restart_b()

@@ -52,7 +52,7 @@ def test_drains_count_only_in_their_own_mesh_and_are_back_with_its_files(mesh: S
 def test_a_drain_in_the_other_mesh_lasts_and_brings_back_none_of_the_old(mesh: SmallMesh) -> None:  # noqa: F811
     drain_b(mesh)
     move_b_to_another_mesh(mesh)
-    tally("drain", "--link", "a", *mesh.sockets("b"))
+    assert ask(mesh.socket("b"), "drain", neighbor="a") == {}
     mesh.kill("b")
     mesh.start("b")
     assert drains_at(mesh, "b") == ["a"]
@@ -61,7 +61,7 @@ def test_a_drain_in_the_other_mesh_lasts_and_brings_back_none_of_the_old(mesh: S
 def test_a_drain_in_the_other_mesh_erases_none_of_the_old(mesh: SmallMesh) -> None:  # noqa: F811
     drain_b(mesh)
     move_b_to_another_mesh(mesh)
-    tally("drain", "--link", "a", *mesh.sockets("b"))
+    assert ask(mesh.socket("b"), "drain", neighbor="a") == {}
     mesh.install("b")
     assert drains_at(mesh, "b") == ["b", "c"]
 
@@ -139,7 +139,8 @@ def upgrade_b_with_wrong_files_at_first(mesh: SmallMesh) -> None:  # noqa: F811
     with contextlib.closing(sqlite3.connect(state / "store.db")) as store, store:
         assert store.execute("DELETE FROM entries WHERE key = ?", [b"aside/owner-of-drains"]).rowcount == 1
     move_b_to_another_mesh(mesh)
-    tally("drain", "--keep", *mesh.sockets("b"))  # changes nothing, and is answered once the start's writes are stored
+    # This changes nothing, and is answered once the start's writes are stored.
+    assert ask(mesh.socket("b"), "drain", keep=True) == {}
     mesh.install("b")
 
 

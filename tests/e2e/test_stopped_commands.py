@@ -71,7 +71,12 @@ class Stoppable(Line):
                 return bool(ask(self.socket("a"), words, pardon=(self.folder / words).read_bytes().hex()) == {})
             return False
         command = [BIN / "tally", *words.split(), *self.sockets("a")]
-        return subprocess.run(command, cwd=self.folder, check=False).returncode == 0
+        with subprocess.Popen(command, cwd=self.folder, stdout=subprocess.PIPE) as running:
+            if words.startswith("drain") and running.stdout and running.stdout.readline():
+                running.kill()  # it has said that the router obeys, and would now wait for a neighbour
+                return True
+            running.communicate()
+        return running.returncode == 0
 
     def facts(self) -> dict[str, Any]:
         return {**self.status("a"), **ask(self.socket("a"), "credentials")}

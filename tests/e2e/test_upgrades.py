@@ -104,7 +104,7 @@ def test_a_store_without_checksums_keeps_its_orders_drains_and_blame(tmp_path_fa
             assert status["drained"]
             assert [one["name"] for one in status["neighbors"] if one["drained_here"]] == ["c"]
             assert old.blamed("d") == set(BLAME)
-            tally("drain", "--keep", *old.sockets("d"))
+            assert ask(old.socket("d"), "drain", keep=True) == {}
             assert old.logged("d", "alarm", "detail") == []
             old.kill("d")
             assert old.lasting_records("d") == before

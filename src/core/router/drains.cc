@@ -32,22 +32,38 @@ void Drains::claim() {
   if (owner_.empty() && version_ > 0) ledger_.store_aside(kOwnerKey, owner_ = own_name());
 }
 
+void Drains::on_inventory(RouterId from, const pb::Inventory& inventory) {
+  stored_.erase(from);
+  if (inventory.has_your_drains()) recall(from, inventory.your_drains());
+  if (is_adopted_ || version_ == 0) return;
+  heard_.insert(from);
+  if (heard_.size() < links_.all().size()) return;
+  found_generation_ = self_.certificate.generation;
+  is_adopted_ = true;
+  advertise();
+}
+
 void Drains::recall(RouterId from, const pb::Signed& advertisement) {
   const auto says = wire::peek<pb::Advertisement>(advertisement);
-  if (!says || says->drains_version() <= found_version_ || BootId{says->boot()} == self_.boot) return;
+  if (!says || says->drains_version() == 0 || BootId{says->boot()} == self_.boot) return;
   // A thief of the key could choose the highest, which no undo would outbid, not even under the next key.
   if (std::cmp_greater(says->drains_version(), (clock_.mesh().time_since_epoch() / 1ms) + kMostMsAhead)) return;
   pb::KeptDrains kept;
-  kept.set_version(says->drains_version());
   kept.set_router(says->drain_lasts());
   for (const uint32_t id : says->drained_links()) {
     if (std::cmp_less(kept.neighbors_size(), says->lasting_links())) kept.add_neighbors(id);
   }
-  if (!wire::open<pb::Advertisement>(advertisement, self_.certificate.key)) {
-    kept.clear_version();  // the earlier key's could outbid all that this one says
-    if (!is_confirmed(from, kept)) return;
-    journal_.note("alarm", "it keeps the lasting drains that it had under its earlier key: see `tally show status`");
+  const uint32_t generation = self_.certificate.generation;
+  const bool is_later = says->drains_version() > found_version_;
+  if (wire::open<pb::Advertisement>(advertisement, self_.certificate.key)) {
+    if (!is_later && (found_generation_ == 0 || found_generation_ == generation)) return;
+    kept.set_version(says->drains_version());  // the earlier key's could outbid all that this one says
+  } else {
+    if (!is_later || !is_confirmed(from, kept)) return;
+    if (kept.ByteSizeLong() > 0 || does_router_last_ || !neighbors_.empty())
+      journal_.note("alarm", "it keeps the lasting drains that it had under its earlier key: see `tally show status`");
   }
+  kept.set_generation(generation);
   take(kept);
   given_router_ || !given_links_.empty() ? save_change() : save();
 }
@@ -55,11 +71,19 @@ void Drains::recall(RouterId from, const pb::Signed& advertisement) {
 // A liar may hold the earlier key, so its signature shows nothing. But one of f + 1 neighbours is correct, and had
 // this while that key was alive. And if all of them lie, no path is left that they could not hurt anyway.
 bool Drains::is_confirmed(RouterId from, const pb::KeptDrains& kept) {
-  const std::string bytes = kept.SerializeAsString();
-  if (self_.certificate.generation == 1 || found_version_ > 0 || bytes.empty()) return false;
-  of_earlier_key_[from] = bytes;
+  if (self_.certificate.generation == 1 || found_generation_ == self_.certificate.generation) return false;
+  const std::string bytes = of_earlier_key_[from] = kept.SerializeAsString();
   const auto words = std::ranges::count_if(of_earlier_key_, [&](const auto& one) { return one.second == bytes; });
   return std::cmp_greater_equal(words, std::min(ledger_.f() + 1, links_.all().size()));
+}
+
+std::vector<RouterId> Drains::stored_by() const {
+  std::vector<RouterId> neighbors;
+  for (const auto& [neighbor, version] : stored_) {
+    if (is_adopted_ && version == version_ && links_.find(neighbor) && !ledger_.excluded().is_convicted(neighbor))
+      neighbors.push_back(neighbor);
+  }
+  return neighbors;
 }
 
 // What the operator has said since the start is later than that, whatever the clock says.
@@ -76,16 +100,21 @@ void Drains::take(const pb::KeptDrains& kept) {
   }
   flooding_.set_drained_links(neighbors_);
   found_version_ = std::max<uint64_t>(kept.version(), 1);
-  version_ = std::max(version_, found_version_);
-  flooding_.set_kept_drains(version_, does_router_last_);
+  found_generation_ = kept.generation();
+  version_ = is_adopted_ ? std::max(version_, found_version_) : found_version_;
+  is_adopted_ |= self_.certificate.generation == std::max<uint32_t>(found_generation_, 1);
+  advertise();
 }
+
+// A version under a new key replaces the neighbours' copies, and those may be later than a disk that was put back.
+void Drains::advertise() { flooding_.set_kept_drains(is_adopted_ ? version_ : 0, does_router_last_); }
 
 void Drains::set_router(bool is_drained, bool lasts) {
   flooding_.set_drained(is_given_a_drain_ = is_drained);
   if (is_drained && !lasts) return;
   given_router_ = is_drained;
   // An undo is always kept: a neighbour that is off may hold a drain that this disk has lost.
-  if (!std::exchange(does_router_last_, is_drained) || !is_drained) save_change();
+  if (!std::exchange(does_router_last_, is_drained) || !is_drained || !is_adopted_) save_change();
 }
 
 bool Drains::set_link(RouterId neighbor, bool is_drained) {
@@ -100,17 +129,19 @@ bool Drains::set_link(RouterId neighbor, bool is_drained) {
 
 void Drains::save_change() {
   version_ = std::max<uint64_t>(version_ + 1, clock_.mesh().time_since_epoch() / 1ms);
-  flooding_.set_kept_drains(version_, does_router_last_);
   save();
 }
 
 void Drains::save() {
+  is_adopted_ = true;
+  advertise();
   claim();
   pb::KeptDrains kept;
+  kept.set_generation(self_.certificate.generation);
   kept.set_version(version_);
   kept.set_router(does_router_last_);
   for (const RouterId neighbor : neighbors_) kept.add_neighbors(number(neighbor));
-  ledger_.store_at_leisure(own_key(), kept.SerializeAsString());
+  ledger_.store_aside(own_key(), kept.SerializeAsString());
 }
 
 }  // namespace tallymesh

@@ -18,9 +18,12 @@ class Drains {
   void load(const std::map<std::string, std::string>& stored);
   // Names this router as the owner of drains that have none. Not before a link is up: its files may be the wrong ones.
   void claim();
-  // An advertisement of this router's own, from a neighbour. It counts if it is later than the disk, except for
-  // what the operator has changed since the start.
-  void recall(RouterId from, const pb::Signed& advertisement);
+  // It may hold an advertisement of this router's own. That counts if it is later than the disk, except for what the
+  // operator has changed since the start.
+  void on_inventory(RouterId from, const pb::Inventory& inventory);
+  void on_stored(RouterId by, uint64_t version) { stored_[by] = version; }
+  // The neighbours, other than convicts, that could hand back what lasts now.
+  std::vector<RouterId> stored_by() const;
   // One that lasts goes on doing so until it is undone: a script that drains before a restart must not end it.
   void set_router(bool is_drained, bool lasts);
   // False if too many are drained already.
@@ -30,7 +33,9 @@ class Drains {
   static constexpr size_t kMostLinks = 32;  // they must fit into an advertisement
 
  private:
+  void recall(RouterId from, const pb::Signed& advertisement);
   bool is_confirmed(RouterId from, const pb::KeptDrains& kept);
+  void advertise();
   void take(const pb::KeptDrains& kept);
   void save_change();
   void save();
@@ -48,7 +53,11 @@ class Drains {
   std::set<RouterId> neighbors_;
   uint64_t version_ = 0;                            // 0 if nothing was ever kept
   uint64_t found_version_ = 0;                      // the latest from before this start, on the disk or at a neighbour
+  uint32_t found_generation_ = 0;                   // the key of that one, if it is known
+  bool is_adopted_ = false;                         // they are advertised as the present key's
   std::map<RouterId, std::string> of_earlier_key_;  // the drains that each neighbour has handed back
+  std::set<RouterId> heard_;                        // since the start
+  std::map<RouterId, uint64_t> stored_;             // the version that each neighbour has stored
 
   // The operator's commands since this start.
   bool is_given_a_drain_ = false;

@@ -6,7 +6,7 @@
 
 #include "audit/auditor.h"
 #include "forward/customers.h"
-#include "steer/steering.h"
+#include "steer/forecast.h"
 #include "wire/status.pb.h"
 
 namespace tallymesh {
@@ -24,7 +24,7 @@ class HarmBook {
   // Before traffic follows the new excluded set: where it went is about to be forgotten.
   void keep_detours(const verdict::ExcludedSet& before);
   // The worst of this boot and the earlier ones, each with the route that its traffic takes now.
-  void describe(pb::Status& status) const;
+  void describe(steer::Forecast& forecast, pb::Status& status) const;
 
  private:
   // A customer, its route, and when it was last harmed there: in this boot, or in Unix seconds.

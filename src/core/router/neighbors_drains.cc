@@ -26,12 +26,13 @@ void NeighborsDrains::keep(const wire::Certificate& neighbor, uint64_t version, 
   says.set_version(version);
   *says.mutable_advertisement() = advertisement;
   unsaved_.insert(neighbor.id);
-  poll();
 }
 
-void NeighborsDrains::hand_back(RouterId neighbor, pb::Inventory& inventory) const {
-  if (const auto one = kept_.find(neighbor); one != kept_.end())
-    *inventory.mutable_your_drains() = one->second.says.advertisement();
+void NeighborsDrains::open(RouterId neighbor, pb::Inventory& inventory) {
+  const auto one = kept_.find(neighbor);
+  if (one == kept_.end()) return;
+  *inventory.mutable_your_drains() = one->second.says.advertisement();
+  untold_.insert(neighbor);
 }
 
 void NeighborsDrains::poll() {
@@ -39,7 +40,18 @@ void NeighborsDrains::poll() {
     Kept& one = kept_.at(neighbor);
     if (!one.writes.take(clock_.now())) return false;
     ledger_.store_aside(key_of_drains(neighbor), one.says.SerializeAsString());
+    one.ticket = ledger_.last_ticket();
+    untold_.insert(neighbor);
     return true;
+  });
+  std::erase_if(untold_, [&](RouterId neighbor) {
+    const Kept& one = kept_.at(neighbor);
+    const link::Link* link = links_.find(neighbor);
+    if (!link || !link->session() || unsaved_.contains(neighbor)) return true;  // it comes back by the above
+    if (!ledger_.is_stored(one.ticket)) return false;
+    pb::Control message;
+    message.set_drains_stored(one.says.version());
+    return links_.send(neighbor, message);
   });
 }
 

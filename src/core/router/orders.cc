@@ -185,8 +185,8 @@ void Orders::review() {
     // A neighbour whose clock is a little behind may have found it too early. Now none does.
     const MeshTime safe = order.issued() - kLargestLead / 2;
     if (before < safe && safe <= reviewed_) pass_on(order, self_.id());
-    if (order.says.kind() == pb::Order::CLEAR && is_in_its_time(order))
-      listener_.on_cleared(order.subject, order.forgives_until(clock_));
+    if (order.says.kind() == pb::Order::CLEAR && !is_undatable(order))
+      listener_.on_cleared(order.subject, order.forgives_until(clock_), is_in_its_time(order));
   }
   std::ranges::stable_sort(news, {}, &Order::issued);
   for (const Order* order : news) listener_.on_order(*order);

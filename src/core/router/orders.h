@@ -46,8 +46,8 @@ class Orders {
    public:
     // Once for each order that is new here, unless it is long over.
     virtual void on_order(const Order& order) = 0;
-    // At every review, for each `clear` in force. So no restart can come between the order and its effect.
-    virtual void on_cleared(const Route& subject, Instant until) = 0;
+    // At every review, for each `clear` that is held. So no restart can come between the order and its effect.
+    virtual void on_cleared(const Route& subject, Instant until, bool is_in_force) = 0;
     virtual void on_avoided(std::vector<Route> subjects) = 0;
     // Nothing bears the time out yet.
     virtual bool is_time_a_guess() const = 0;

@@ -17,7 +17,7 @@ void Router::Parts::on_session_opened(RouterId neighbor, bool may_have_forgotten
   pb::Control message;
   ledger_sync.open(neighbor, *message.mutable_inventory());
   flooding.open(neighbor, *message.mutable_inventory());
-  neighbors_drains.hand_back(neighbor, *message.mutable_inventory());
+  neighbors_drains.open(neighbor, *message.mutable_inventory());
   links.send(neighbor, message);
   spent_sync.open(neighbor);
   rollbacks.open(neighbor);

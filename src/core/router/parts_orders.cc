@@ -28,20 +28,20 @@ std::string Router::submit_order(const pb::Signed& order) {
   return refusal ? kWhy[static_cast<size_t>(*refusal)] : "";
 }
 
-// Doubts have no date, so only a clear that is new here ends them.
 void Router::Parts::on_order(const Orders::Order& order) {
   journal.order(order.says);
   if (order.says.kind() != pb::Order::CLEAR || clock.mesh() >= order.end()) return;
-  steering.end_doubts(order.subject);
   auditor.exchange.forget_judged_loss(order.subject, order.forgives_until(clock));
 }
 
 // A clear forgives only what came before it was signed, so a router that holds one back gains nothing. Nor does it
 // settle any account: what is yet to be judged still will be.
-void Router::Parts::on_cleared(const Route& subject, Instant until) {
+void Router::Parts::on_cleared(const Route& subject, Instant until, bool is_in_force) {
+  steering.forgive(subject,
+                   until);  // a doubt lasts for a day, and its ingress may have been away for longer than the order
+  if (!is_in_force) return;
   auditor.probations.clear(subject, until);
   auditor.exchange.forget_hearsay(subject, until);
-  steering.forgive(subject, until);
 }
 
 }  // namespace tallymesh

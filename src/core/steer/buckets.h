@@ -118,6 +118,8 @@ class Buckets {
   size_t size() const { return buckets_.size(); }
   auto begin() { return buckets_.begin(); }
   auto end() { return buckets_.end(); }
+  auto begin() const { return buckets_.begin(); }
+  auto end() const { return buckets_.end(); }
   Bucket& part(size_t index, size_t part) { return buckets_[(index + part) % buckets_.size()]; }
   const Bucket& part(size_t index, size_t part) const { return buckets_[(index + part) % buckets_.size()]; }
 

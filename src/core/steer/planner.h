@@ -52,6 +52,7 @@ class Planner {
 
   // Learns the mesh's median capacity and mean cost.
   void survey();
+  void adopt_survey(const Planner& other) { median_bps_ = other.median_bps_, mean_cost_ = other.mean_cost_; }
   // By links that were up at some time since the last survey, whatever is held against them.
   bool has_way_round(RouterId router, RouterId egress);
   // The most that this bucket should carry.

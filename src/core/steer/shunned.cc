@@ -12,22 +12,42 @@ std::span<const RouterId> transit_of(const Route& route) {
 
 }  // namespace
 
-void Shunned::doubt(RouterId egress, RouterId router, Instant until) {
-  Instant& known = doubts_.try_emplace({egress, router}, until).first->second;
-  known = std::max(known, until);
+void Shunned::doubt(RouterId router, const Trouble& trouble, Instant until) {
+  Doubt& known = doubts_[{trouble.route.back(), router}];
+  if (trouble.last_harm >= known.trouble.last_harm) known.trouble = trouble;
+  known.until = std::max(known.until, until);
 }
 
 void Shunned::lift(RouterId egress, RouterId router, Instant until) {
   const auto known = doubts_.find({egress, router});
-  if (known != doubts_.end() && known->second <= until) doubts_.erase(known);
+  if (known != doubts_.end() && known->second.until <= until) doubts_.erase(known);
 }
 
-void Shunned::forgive(RouterId pardoned) {
-  std::erase_if(doubts_, [&](const auto& entry) { return entry.first.second == pardoned; });
+std::set<RouterId> Shunned::forgive(RouterId pardoned) {
+  return forget([&](RouterId, const Trouble& trouble) { return trouble.passes(pardoned); });
+}
+
+// A doubt outlasts the suspicions that a conviction on its route ends. So the order may also name that very router.
+std::set<RouterId> Shunned::forgive(const Route& part, Instant until) {
+  return forget([&](RouterId router, const Trouble& trouble) {
+    const bool is_named = trouble.last_harm <= until && std::ranges::count(part, router) > 0;
+    return (is_named || trouble.is_cleared(part, until, table_.excluded())) &&
+           !table_.excluded().is_in_accusation(router);
+  });
+}
+
+std::set<RouterId> Shunned::forget(const std::function<bool(RouterId, const Trouble&)>& is_forgiven) {
+  std::set<RouterId> egresses;
+  std::erase_if(doubts_, [&](const auto& entry) {
+    if (!is_forgiven(entry.first.second, entry.second.trouble)) return false;
+    egresses.insert(entry.first.first);
+    return true;
+  });
+  return egresses;
 }
 
 void Shunned::forget_old(Instant now) {
-  std::erase_if(doubts_, [&](const auto& entry) { return entry.second <= now; });
+  std::erase_if(doubts_, [&](const auto& entry) { return entry.second.until <= now; });
 }
 
 // Where many say so, it is the mesh that is full. All its traffic would wander in search of room, and each new route

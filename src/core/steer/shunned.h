@@ -5,21 +5,29 @@
 #include <map>
 
 #include "routing/route_table.h"
+#include "steer/trouble.h"
 
 namespace tallymesh::steer {
 
 class Shunned {
  public:
-  using Doubts = std::map<std::pair<RouterId, RouterId>, Instant>;  // by egress and router: until when
+  struct Doubt {
+    Trouble trouble;  // the latest
+    Instant until;
+  };
+  using Doubts = std::map<std::pair<RouterId, RouterId>, Doubt>;  // by egress and router
 
   Shunned(const wire::Certificate& own, routing::RouteTable& table) : certificate_(own), table_(table) {}
 
-  // For the traffic to this egress.
-  void doubt(RouterId egress, RouterId router, Instant until);
+  // For the traffic to the egress of that trouble's route.
+  void doubt(RouterId router, const Trouble& trouble, Instant until);
+  void adopt(const Shunned& other) { doubts_ = other.doubts_; }
   const Doubts& doubts() const { return doubts_; }
   // Unless it is to last beyond that time.
   void lift(RouterId egress, RouterId router, Instant until);
-  void forgive(RouterId pardoned);
+  // As for Suspects. These two return the egresses for which a doubt has ended.
+  std::set<RouterId> forgive(RouterId pardoned);
+  std::set<RouterId> forgive(const Route& part, Instant until);
   void forget_old(Instant now);
 
   // Whether even traffic that loses nothing looks for another way. In a full mesh only our own doubts do that.
@@ -35,6 +43,7 @@ class Shunned {
   void charge(routing::Avoid& avoid, const Route& present) const;
 
  private:
+  std::set<RouterId> forget(const std::function<bool(RouterId, const Trouble&)>& is_forgiven);
   bool is_mesh_full() const;
   bool is_congested(RouterId router) const;
   bool is_in_doubt(RouterId egress, RouterId router) const;

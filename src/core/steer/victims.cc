@@ -64,9 +64,9 @@ void Steering::on_copy(const Route& route, const tally::Outcome& outcome) {
 // Time proves nothing: an attacker has only to wait. So a doubt that keeps traffic from home goes on until copies have
 // passed that way. One for whose trial there is no place ends, or a mesh that was full would never come to rest.
 void Steering::try_old_doubts() {
-  for (const auto& [whose, until] : shunned_.doubts()) {
-    if (until <= clock_.now() && try_home(whose.first, whose.second))
-      shunned_.doubt(whose.first, whose.second, clock_.now() + limits::kDetourTime);
+  for (const auto& [whose, doubt] : shunned_.doubts()) {
+    if (doubt.until <= clock_.now() && try_home(whose.first, whose.second))
+      shunned_.doubt(whose.second, doubt.trouble, clock_.now() + limits::kDetourTime);
   }
 }
 
@@ -90,7 +90,7 @@ void Steering::forget_old_victims() {
   try_old_doubts();
   shunned_.forget_old(clock_.now());
   remember_droppers();
-  const auto doubt = [&](RouterId egress, RouterId router) { shunned_.doubt(egress, router, clock_.now()); };
+  const auto doubt = [&](RouterId router, const Trouble& trouble) { shunned_.doubt(router, trouble, clock_.now()); };
   if (suspects_.forget_old(clock_.now(), doubt)) check_all_routes();
 }
 
@@ -138,7 +138,7 @@ void Steering::doubt_queue(const Route& route, const Claims::Doubt& doubt, Suspe
 
 // A queue that spares nobody is most often just full. As a suspect it would keep traffic on detours that lose more.
 void Steering::shun_queue(const Route& route, RouterId router) {
-  shunned_.doubt(route.back(), router, clock_.now() + limits::kDetourTime);
+  shunned_.doubt(router, {route, clock_.now()}, clock_.now() + limits::kDetourTime);
   for (Bucket& bucket : destination(route.back()).buckets) {
     if (bucket.route != route) continue;
     if (bucket.pressure(clock_.now()) > 0) bucket.patience = 0;
@@ -151,7 +151,8 @@ void Steering::remember_droppers() {
   for (const RouterId router : table_.within_lossy()) {
     for (size_t id = 0; id < destinations_.size(); ++id) {
       const RouterId egress = wire::router_id(id);
-      if (suspects_.holds(egress, router)) shunned_.doubt(egress, router, clock_.now() + limits::kCaseMemory);
+      if (suspects_.holds(egress, router))
+        shunned_.doubt(router, suspects_.trouble_near(egress, router), clock_.now() + limits::kCaseMemory);
     }
   }
 }
@@ -160,7 +161,7 @@ void Steering::remember_droppers() {
 void Steering::doubt_dropper(Bucket& bucket) {
   const std::optional<RouterId> dropper = std::exchange(bucket.dropper, {});
   if (!dropper) return;
-  shunned_.doubt(bucket.route.back(), *dropper, clock_.now() + limits::kDetourTime);
+  shunned_.doubt(*dropper, {bucket.route, clock_.now()}, clock_.now() + limits::kDetourTime);
   if (!bucket.leave_at) bucket.leave_at = clock_.now();
 }
 

@@ -40,7 +40,7 @@ void Customers::deliver(Bytes packet) const {
   if (scenario::stream_of(packet)) port_.send(endpoints_, packet);
 }
 
-std::vector<pb::Route> Customers::new_routes(const Router& router, double now) {
+std::vector<pb::Route> Customers::new_routes(Router& router, double now) {
   std::vector<pb::Route> changed;
   for (Stream& stream : streams_) {
     const Route route = router.route_of(stream.sample);

@@ -25,7 +25,7 @@ class Customers {
   bool offers_anything() const { return has_background_ || !streams_.empty(); }
 
   // Of the streams that enter here, those whose route has changed since the last call.
-  std::vector<pb::Route> new_routes(const Router& router, double now);
+  std::vector<pb::Route> new_routes(Router& router, double now);
 
  private:
   struct Stream {
