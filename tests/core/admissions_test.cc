@@ -48,6 +48,13 @@ TEST(Congested, IsNeitherShownNorAnnouncedUntilTheDiskConfirmsIt) {
   EXPECT_THAT(chain[1].verdicts(), ElementsAre("congested:a"));
 }
 
+struct NoOrders final : Orders::Listener {
+  void on_order(const Orders::Order&) override {}
+  void on_cleared(const Route&, Instant, bool) override {}
+  void on_avoided(std::vector<Route>) override {}
+  bool is_time_a_guess() const override { return false; }
+};
+
 TEST(Congested, IsSignedForInRuns) {
   Chain chain(wire::kIdsInARun);
   for (size_t router = 0; router < wire::kIdsInARun; ++router) at(chain, router).admit();
@@ -62,7 +69,10 @@ TEST(Congested, IsSignedForInRuns) {
   query.add_items(wire::run_item(ids));
   ids[20] = "congested:nobody";
   query.add_items(wire::run_item(ids));
-  const auto answer = Holdings(chain[0].auditor.context, at(chain, 0)).answer(as_bytes(query.SerializeAsString()));
+  const tally::Context& context = chain[0].auditor.context;
+  NoOrders listener;
+  const Orders orders(context.self, context.clock, context.counters, context.links, context.ledger, listener);
+  const auto answer = Holdings(context, at(chain, 0), orders).answer(as_bytes(query.SerializeAsString()));
   const pb::Holding says = wire::peek<pb::Holding>(answer.value()).value();
   EXPECT_TRUE(wire::holds(says, 0));
   EXPECT_FALSE(wire::holds(says, 1));
