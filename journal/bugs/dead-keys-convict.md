@@ -1,7 +1,7 @@
 # dead-keys-convict: a router with an empty disk convicted correct routers, on the word of pardoned keys
 
-**State:** partly fixed; the rest was tried and failed.
-**Known issue:** A router that a pardon has not reached still takes the dead key for a witness, so it can convict a correct router until the pardon arrives; the correct one is then `lapsed` there until the operator lifts that. A router that may have lost the pardon waits instead, unless all its neighbours, or more than `f`, have sent ledgers without it. That wait can keep a small group that is cut off from convicting and sealing. If the keys of a convict and of its witness are both dead, and no pardon names the conviction, `tally-verify` cannot tell whether the file is sound, and says so.
+**State:** partly fixed; the rest is impossible.
+**Limit:** A router that a pardon has not reached still takes the dead key for a witness, so it can convict a correct router until the pardon arrives; the correct one is then `lapsed` there until the operator lifts that. A router that may have lost the pardon waits instead, unless all its neighbours, or more than `f`, have sent ledgers without it. That wait can keep a small group that is cut off from convicting and sealing. If the keys of a convict and of its witness are both dead, and no pardon names the conviction, `tally-verify` cannot tell whether the file is sound, and says so.
 
 **How it showed.** With f = 1, two routers were convicted and pardoned in turn. A third came back with an empty disk, and stored, announced and obeyed convictions of two
 correct routers for a moment. Their evidence files stayed. An attacker that holds one dead key could do it on any link.
@@ -57,3 +57,8 @@ What is left is a router that has forgotten nothing, and that the pardon never r
 **Tried: every router waits.** In [the patch](dead-keys-convict.patch), a router that has forgotten nothing also holds a finding back, until `f` + 1 others vouch for it, while it is joined to no more than half of the mesh, or hears at most `f` neighbours and not all.
 The second condition makes `ARouterThatThePardonHasNotReached` hold, and the first alone does not. With either, 96 random runs hold.
 But `f` silent routers can then keep a conviction back. Of seven real routers with `f` = 2, the convict and one other were off. One of the five was still `catching_up` after 20 s, without the conviction; without the patch all five held it. So it was not kept.
+
+**The argument, checked.** It stands, but "it must convict, however long the partition lasts" is too strong: promise 4 lets detection wait in a partition. So a second reader tried a wait for over (n + `f`) / 2 fresh signatures, which would keep this router from convicting.
+But the router cannot tell a partition from a mesh whose other routers have crashed, or are silent liars. There promise 8 wants the attacker named within a minute: of seven routers with `f` = 2, two silent ones and one that is off would stop that for good. Nor would a quorum know of a pardon that only a few hold.
+The case also takes more than `f` compromised keys in all, which is beyond the threat model.
+`test_confirmations.py -k has_not_reached` asserts status 3 and the names, and the expected failure asserts the lapse.

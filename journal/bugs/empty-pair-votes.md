@@ -1,7 +1,7 @@
 # empty-pair-votes: two routers with empty disks called themselves caught up, and sealed the empty set
 
-**State:** partly fixed; the rest was tried and failed.
-**Known issue:** Routers that have all lost their disks, and reach only each other, forward without the old verdicts, though they seal nothing and raise an alarm; they seal and answer without them too if they reach a router that says that it has a history, and lacks those verdicts: a compromised one, or one that has run on behind a cut.
+**State:** partly fixed; the rest is impossible.
+**Limit:** Routers that have all lost their disks, and reach only each other, forward without the old verdicts, though they seal nothing and raise an alarm; they seal and answer without them too if they reach a router that says that it has a history, and lacks those verdicts: a compromised one, or one that has run on behind a cut.
 
 **Now.** Most of a mesh no longer begins a history: all of it must be joined, or the operator must say so. `EmptyDisksThatAreMostOfAMeshInItsFirstWeek` passes. Two things are left. The pair still forwards, for the reason below, and now says so in an alarm. And one liar's word gives a history to a router that reaches nobody else (`AnEmptyDiskThatHearsOnlyALiar`): it has the inputs of `AnEmptyDiskBesideOneThatWasKept`, which must seal. What follows is from before [that design](../whole-stores.md), which lists the tests that changed.
 
@@ -55,3 +55,8 @@ And the size [goes stale](stale-mesh-size.md).
 | from one that has been without neighbours | a lone router that has run on | In 2 of 96 random runs, correct routers sealed nothing for as long as one attacker kept resetting its links |
 | [from one that is joined to no more than half of the mesh](empty-pair-votes-minority.patch) | `ARouterThatHasRunOnBehindACut` | Every reboot behind a cut needs `tally resume --despite-partition`, and three tests of row 18 fail. Its neighbours there still seal and answer without the same verdict |
 | [until it has heard all its neighbours, or more than `f`](empty-pair-votes-neighbours.patch) | the same test, but not the liar's: through it the router is joined to all, and begins a history itself | Ten tests fail. `tally resume` no longer spreads to a router with a dead neighbour |
+
+**The argument, checked.** It stands, as a conflict between promises. For forwarding, the three steps above are sound: the pair has no input that names the verdict, and promise 5 wants its link up.
+For the seals, this page called it a trade-off. But any wait must also hold up an empty disk beside a kept one, behind a cut where nothing was missed, and the check of promise 18 demands seals of that router. So each such fix breaks a promise.
+A wait for a quorum would not end it either, as the verdict may be on the smaller side. And the seal is true: it says what that router and its side obey.
+`test_whole_answers.py -k has_run_on` asserts that the seals are equal and the status is 3. `test_behind.py -k gives_no_verdicts` has empty disks alone.

@@ -171,6 +171,25 @@ def test_a_site_that_has_restarted_behind_a_cut_knows_that_it_is_not_the_mesh(wi
     assert answer("show", "status", *with_a_site.sockets("q"))["cut_off"] == ["q"]
 
 
+def test_an_empty_disk_in_a_site_that_has_run_on_seals_as_the_site_does_and_does_not_speak_for_the_mesh(
+        with_a_site: SmallMesh) -> None:
+    def seals(name: str) -> dict[int, str]:
+        events = map(json.loads, (with_a_site.folder / name / "events.jsonl").read_text().split("\n")[:-1])
+        return {event["epoch"]: event["excluded"] for event in events if event["event"] == "epoch"}
+
+    cut_off(with_a_site, "pqr")
+    with_a_site.plant("x")
+    with_a_site.await_blame("convicted:x")
+    with_a_site.kill("p")
+    shutil.rmtree(with_a_site.folder / "p/state")
+    with_a_site.start("p")
+    wait_until(lambda: with_a_site.status("p")["sealed_epoch"] > 0)
+    epoch = with_a_site.status("p")["sealed_epoch"]
+    wait_until(lambda: all(epoch in seals(name) for name in "pq"))
+    assert seals("p")[epoch] == seals("q")[epoch]
+    assert incomplete("show", "exclusions", *with_a_site.sockets(*"pqr"))["exclusions"] == []
+
+
 def test_the_link_from_a_dead_router_to_one_that_is_heard_is_not_up(with_a_site: SmallMesh) -> None:
     with_a_site.kill("p")
     for part in ("qr", "abcdxy"):
