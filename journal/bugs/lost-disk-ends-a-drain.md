@@ -28,3 +28,5 @@ A second reader checked the changed tests, and found [neighbors-drain-of-another
 
 **The argument, tried.** **The proof fails, so this stays a known issue.** It was put as: what a cut-off router counts is on one disk, and forwarding may not wait for a copy. That is true, but covers only what was counted since the last copy could have left.
 A router that was never cut off also loses all its counts and its day of harm. A sealed copy at its neighbours, or at a NOC, would keep all but the last minute, and breaks no promise: it costs bytes and a protocol. The counts cannot be worked out again.
+What the product says is tested: `explain --customer` names the time without counts (`test_customer_counts.py -k lost_its_disk`), and `drain --keep` exits with 3 until a neighbour has stored it (`test_lost_disk.py`).
+But status 0 takes one neighbour's word. That drain is still lost if the neighbour lies, or if the key is lost with the disk and at most `f` of several neighbours had it. To confirm it on the word of `f` + 1 neighbours, or of all, would close both.

@@ -1,6 +1,6 @@
 # paused-answers: a router that resumed from a pause answered before it had caught up
 
-**State:** partly fixed; the rest is impossible.
+**State:** partly fixed; the rest was not reached.
 **Known issue:** A router whose clock stood still while its machine was paused calls itself `running`, with its old verdicts, in its own status and metrics until it has met its neighbours again, which takes about a second. Meanwhile `tally` says that its answers about the mesh may be behind.
 
 **How it showed.** Found by a tester. A router was stopped while another was convicted, and asked as it resumed. It said "Nothing is excluded.", and a pardon that was signed through it lifted that conviction everywhere, without a word.
@@ -46,4 +46,8 @@ See `ARouterThatResumes.GetsTooFewSignersForWhatItHeldWhileItsClockStoodStill` a
 
 **Fourth fix.** Status 0 takes [a quorum](../most-of-the-mesh.md), so routers that stood still together get 3 however many they are, unless they are most of the mesh. See `test_routers_that_stood_still_together_do_not_answer_for_the_mesh`.
 
-**Why the rest is impossible.** Until a neighbour's next message, a router whose clock stood still has had the same inputs as one that was not paused. Its status and metrics must answer that one at once.
+**Why the rest was called impossible.** Until a neighbour's next message, a router whose clock stood still has had the same inputs as one that was not paused. Its status and metrics must answer that one at once.
+
+**The argument, tried.** **The proof fails, so this stays a known issue.** Its first sentence is true, but no promise has a status or a scrape answered at once. The question is itself an input: the router could call the roll first, and say that it may be behind if nobody answers.
+The trial above did that for commands, and it mended the router that stood still alone. For several together it takes a canvass. Both were put aside for time and signatures, which is no proof.
+The harm is small: the status has `mesh_time` and the metrics `tallymesh_sealed_epoch`, and both show the old time.

@@ -15,3 +15,5 @@ To allow 0.75 s for every hop that way made a line of 24 routers with a verdict 
 `model/epochs.pml` holds with a wait of a crossing or more, and fails with a tick less.
 
 **Cost.** See [the design's page](../seal-wait.md#cost).
+
+**The argument, checked.** That a delay beyond the wait is a partition stands. Until the record comes, the router has the inputs of one that is cut off from its author for good, and promise 18 has that one seal. `RoutersThatARecordTakesLongerThanTheWaitToReach.*` asserts that each disputed seal is logged as `superseded`.
