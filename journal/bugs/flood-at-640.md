@@ -14,3 +14,13 @@ Against the burst itself, each router took an author's declarations at 12 a seco
 `AFlooderThatHandsOnAnAccomplicesPast` then failed, as two correct routers ended with different ledgers. A lower rate would hold records for longer still, and a correct router's burst too. It was not kept, nor run at 640.
 
 **Test.** The simulator has no CPU to run short of, so the test counts only that burst. `OneFlooder.CannotSendMoreRecordsAtOnceThanALargeMeshTakesWithoutAStorm` is expected to fail. On seeds 1 to 6, a correct router stores 69 to 72 records in one second. At 640 routers, over 16 is a storm. Its scenario is `tests/hostile/open/flood-at-640.yaml`.
+
+**No verdict to trace.** A second reader tried to get such a verdict from release 0.3.0, to see whether its segment had lost anything, and got none. So that is still not known.
+Each run had the flooder of `flood.yaml`, on all of Harrowgate or on two or four of its sites. Every `lossy` verdict had the flooder in it, and no sound segment became `unstable` either.
+
+| routers | where | runs | packets a second at a router | lost |
+|---|---|---|---|---|
+| 64 | simulated, 0.008 to 0.03 cores each | 8 | 300 to 3,000 | 0.05 to 5.6% |
+| 32 and 64 | processes, on one or two shared cores | 4 | 1,200 to 2,500 | 2.9 to 25% |
+| 640 | simulated, 0.03 cores each | 1 | 600 | 0.07% |
+| 640 | simulated, 0.014 cores each | 1 | 900 | 66% |
