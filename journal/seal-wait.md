@@ -46,3 +46,4 @@ After a start or a stall, a router could still seal the epochs that were open be
 - Records of a dead key are stored for 21 s after its pardon's epoch, and not 4, as they count for the open epochs before it. Routing obeys none of them.
 - A lifting that no conviction has used is spent 17 s later.
 - Simulated and lab runs go on for 17 s without traffic. The simulator then runs each router every 20 ms only.
+  The 3 s run of `test_work.py`, on which that weighs most, counts 12,310 instructions for each packet and hop, against 11,250 for the last release. Other changes are in that too.

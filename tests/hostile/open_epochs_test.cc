@@ -101,6 +101,21 @@ events:
   - {at_s: 50, crash: [e], for_s: 1})")));
 }
 
+TEST(TheSideOfAPartitionThatLackedARecord, TakesItsLastSealBackUntilItHasMadeAnother) {
+  sim::Simulation run(Sketch().line({"a", "b", "c", "d", "e"}).scenario(1, R"(
+duration_s: 90
+traffic: {pps_per_router: 0}
+events:
+  - {at_s: 8, partition: [a], for_s: 2}
+  - {at_s: 18, partition: [d, e], for_s: 37}
+  - {at_s: 22, partition: [a], for_s: 2})"));
+  for (const auto& [second, is_superseded] : {std::pair{54s, false}, {60s, true}, {90s, false}}) {
+    run.run_until(second);
+    EXPECT_EQ(run.router("e")->status(Router::Detail::kBrief).seal_superseded(), is_superseded) << second.count();
+    EXPECT_FALSE(run.router("c")->status(Router::Detail::kBrief).seal_superseded());
+  }
+}
+
 TEST(RoutersThatGetEveryRecordInTime, SupersedeNoSeal) {
   const Outcome outcome = play(Sketch().line({"a", "b", "c"}).line({"a", "c"}).scenario(1, R"(
 duration_s: 35
