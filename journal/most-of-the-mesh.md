@@ -35,6 +35,7 @@ Only the chosen one was built. An [earlier quorum](bugs/liar-withholds-the-pardo
 
 - To keep a liar from showing one verdict twice, ids were compared without their namesakes' numbers. Two true convictions of namesakes then counted as one, with status 3. Evidence now tells them apart.
 - The pardoned router was itself named as not reached, if only the folder had its certificate.
+- `tally pardon` reports a conviction that fell with the key, unless a router's story said that it had ended before. Once the ledger's dates came with the events, a conviction that was logged and not yet held read like that, and the test of that report failed. The earlier pardons now decide.
 - `explain --customer` at first needed every router. But the manual says to ask the ingress, and the answer says whose word it is, so that was undone.
 
 ## Measured
@@ -48,6 +49,7 @@ Only the chosen one was built. An [earlier quorum](bugs/liar-withholds-the-pardo
 | a plain ring of 200, f = 5 | 108 | 1.63 s | 1.44 s | 1.63 s |
 
 Before, an answer at one socket of the larger two waited 1.4 s for links to time out. The worst of the smallest is the limit of two queries a second.
+With 3,200 routers and 4,000 verdicts, `bench/explain.py` went from about 1.5 s to 3.5 s. That includes its own time to sign for 1,600 routers, in Python.
 
 ## What it costs
 

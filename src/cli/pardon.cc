@@ -77,25 +77,24 @@ std::optional<verdict::Record> record_of(const pb::Signed& pardon) {
   return verdict::Record::read(message);
 }
 
-// A conviction may come while the pardon is being signed. It is too late to stop, but not to say so.
-void report_fallen(const pb::Signed& pardon, const incident::Names& given_up, const incident::Accounts& before,
-                   const incident::Accounts& after) {
+// A conviction may come while the pardon is being signed. It is too late to stop, but not to say so. One that a router
+// has logged and did not yet hold looks as if it had ended, so only the pardons `shown` before say that it had.
+void report_fallen(const pb::Signed& pardon, const incident::Names& given_up, const verdict::Records& shown,
+                   const incident::Accounts& before, const incident::Accounts& after) {
   const auto record = record_of(pardon);
   if (!record) return;
   const verdict::ExcludedSet pardoned({{record->key, *record}}, 0);
   const std::string& router = record->parties[0].name;
-  std::set<std::string> known;
-  for (const Story& story : incident::verdicts_in(before)) {
-    if (story.until) known.insert(story.id);
-  }
+  const verdict::ExcludedSet earlier(shown, 0);
   incident::Names fallen;
   std::string uphold;
   for (const Story& story : incident::verdicts_in(after)) {
     if (story.verdict != "convicted" || story.names(router) || std::ranges::count(given_up, story.routers[0]) > 0 ||
-        known.contains(story.id) || after.scrutiny->standing(story.id) != incident::Standing::kPardoned)
+        before.scrutiny->standing(story.id) == incident::Standing::kTooFewWitnesses ||
+        after.scrutiny->standing(story.id) != incident::Standing::kPardoned)
       continue;
     const incident::Proof& proof = *after.scrutiny->cases.at(story.id).proofs.at(0);
-    if (!pardoned.voids(proof.record)) continue;
+    if (!pardoned.voids(proof.record) || earlier.voids(proof.record)) continue;
     fallen.push_back(story.routers[0]);
     uphold += fmt::format(" --uphold {}:{}", story.routers[0], proof.blamed[0].generation);
   }
@@ -179,7 +178,7 @@ void submit(const pb::Signed& pardon, const fs::path& file, const PardonRequest&
                            terms.name(), not_reached.empty() ? "" : "where that has arrived, ", takers));
     for (const incident::Lapse& lapse : incident::lapses_in(accounts))
       print_warning(lapse.warning() + " " + lapse.advice());
-    report_fallen(pardon, request.lift, before, accounts);
+    report_fallen(pardon, request.lift, shown, before, accounts);
   }
   std::ranges::for_each(next_steps, print_line);
   require_all_reached(not_reached, "there the old key of " + terms.name() + " may still live", file);

@@ -39,6 +39,7 @@ CASES = {
     "passphrase": [FIRST, "key passphrase --keys KEYS"],
     "no passphrase": [FIRST, "key passphrase --keys KEYS", "key passphrase --remove --keys KEYS"],
     "rotate": [FIRST, ROTATE],
+    "confirm": [FIRST, ROTATE, CONFIRM],
     "keep": [FIRST, "COPY", "keygen --retire a --out copy", ROTATE, CONFIRM,
              "key keep copy/pardons/a-2.pardon --keys KEYS"],
     "new key": [FIRST, "key new KEYS/noc.key"],
@@ -222,7 +223,7 @@ def test_a_backup_from_before_a_rotation_signs_nothing_and_takes_no_router_back(
     assert desk.line.startswith(("key passphrase", "key new")) or "this key is retired" in done.stderr
 
 
-@pytest.mark.parametrize("desk", IN_USE, indirect=True)
+@pytest.mark.parametrize("desk", [case for case in IN_USE if case != "confirm"], indirect=True)  # that cannot sign yet
 def test_a_backup_with_the_routers_files_gives_them_what_the_latest_folder_would(desk: Desk):
     for line in ("keygen with-d --out KEYS", "keygen --replace b --out KEYS"):
         assert desk.run(line).returncode == 0

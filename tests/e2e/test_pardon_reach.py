@@ -121,7 +121,7 @@ def test_a_conviction_that_comes_while_the_pardon_is_signed_is_reported_and_can_
         handed_over.append(request["command"] == "pardon")
         if not any(handed_over):
             deny_ys_conviction(reply)
-        if "answers" in reply:  # as they were just before it came
+        if request["command"] == "muster":  # as they were just before it came
             reply["answers"] = [signed_without_y(says) for says, _ in answers_in(reply)]
 
     result = tally("pardon", "x", "--keys", mesh.keys, *mesh.sockets(mesh.liar("d", learn_late)), check=False)
