@@ -84,7 +84,32 @@ Outcome offer(std::span<Source> sources, uint64_t capacity_bps = kCapacity) {
   return {std::ranges::all_of(drops, is_explained), meter.carried(Instant(), Instant::max()), last_load};
 }
 
-// The ordinary packets of that ingress starve, and so it sends a marker, which is never dropped.
+// Whether a marker is dropped that waits while control messages take this much of a link's time.
+bool drops_a_marker_after(Duration wait) {
+  constexpr size_t kBytesInATick = 100;
+  BufferPool pool;
+  crypto::Random random{crypto::Secret()};
+  bool is_dropped = false;
+  Queue queue(kBytesInATick * 8 * 100, 9000, pool, random, [&](const auto& one) { is_dropped |= one.data_bytes == 0; });
+  const Buffer frame(40, static_cast<uint8_t>(wire::FrameKind::kPacket));
+  Instant now{1h};
+  queue.is_idle(now);
+  queue.charge(10 * kBytesInATick);
+  queue.push(now, from(1), frame, frame.size());
+  queue.push(now, from(1), frame, 0);
+  for (const Instant end = now + wait; now < end + 1s; now += 10ms) {
+    if (now < end) queue.charge(kBytesInATick);
+    while (queue.pop(now)) continue;
+  }
+  return is_dropped;
+}
+
+TEST(Queue, DropsAMarkerOnlyIfItWouldBeTooLateToCount) {
+  EXPECT_FALSE(drops_a_marker_after(400ms));
+  EXPECT_TRUE(drops_a_marker_after(1s));
+}
+
+// The ordinary packets of that ingress starve, and so it sends a marker, which is dropped last.
 TEST(Queue, LetsNoExpeditedSurgeRideOnTheTurnOfAMarker) {
   FairLines lines{crypto::Secret()};
   const auto add = [&](Origin origin, size_t load) { lines.add({}, origin, Buffer(kPacket), load).stale_after = 1; };
