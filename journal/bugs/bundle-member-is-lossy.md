@@ -15,3 +15,5 @@ That page's argument covers a carrier's LAG, and all that a host sends into its 
 A host can read its own bond's speed, and could ask its neighbours for no more than that, as one whose processor is full does. [A patch to the test](bundle-member-is-lossy.patch) has the receiving router do so, 0.1 s after the member has gone.
 The link then stays up and gets no verdict, and the stream loses 40% where it lost 56%. With 1 s it is the same. But the receiver is called `congested`, for its processor, and all its other links are slowed too.
 And unless the bond is cabled straight to the neighbour's, the same fault still gives the other direction its verdict. So that mends the test and not the bug, and is not kept. The kernel on which this was tried has no bonds, so nothing that reads one was built.
+
+**Traced.** The test's `lossy:p:q` is true. In the seven seconds after the member fell, the stream delivered 1,966 of 4,201 packets. It is a verdict on the wire: the segments' accounts credit those losses to the link's failures, but for 14 packets.

@@ -35,3 +35,5 @@ A second reader found that stricter: twelve seeds at 100 ms must now pass every 
 
 **Tried.** [A debit in or just before an interval with an outage](cuts-are-lossy.patch) gives `unstable`, with the same weight and probation. At 250 ms, 4 seeds of 30 still had a `lossy` segment.
 All four were for 1% of a minute's packets, reached in an interval with no outage in it or after it. Why packets are lost there was not traced: a cut that fails no link would explain it. It is not kept.
+
+**Traced.** The test's `lossy:a:p:q` at 250 ms is for packets that are really missing. In one of its summaries 1,911 went in and 1,247 came out. The outages were credited with all but 4 of the rest, and the next two debits made three strikes. [Credit for late news](../late-news.md) does not end it: it is for one failure, and this test has twelve.

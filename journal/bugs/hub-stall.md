@@ -69,3 +69,6 @@ A full census also counted expired packets as `too_many_segments`, and no longer
 
 **The replaced test is as strict** in what it asks: the old one could not pass with any bound. Its workload, 12 million packets on new routes in a minute, took 182 MB of real memory.
 But both count only the structures. With 200,000 packets a second on 262,144 segments for 100 s, they came to 0.95 GB, and the process to 1.7 GB with glibc's allocator. The manual now says 2 GB, with the other tables.
+
+**Traced,** by reading `ARouterWithAFullCensus`. Where the full router is inside the segment, the 100 packets of each interval are dropped there, and the verdict is true. Where it is the segment's far end and the packets' egress, they are delivered and not counted:
+that segment has lost nothing, and is `lossy` all the same. The test demands that, by the rule that a full table never reads as fine. The other ways are in the table above, and each lets a dropper go unseen.

@@ -1,7 +1,6 @@
 # inquiries-crowd-summaries: after a restart of the whole mesh, sound segments on very thin links became `lossy`
 
-**State:** partly fixed; the rest was tried and failed.
-**Known issue:** If many routers restart just after an accusation, on full links of about 60 kbit/s, the copies with which they all resume the inquiry can get sound segments called `lossy`.
+**State:** fixed.
 
 **How it showed.** Random seed 8100094: twelve routers with k = 3 restart at the first accusation, and a customer then surges. 32 sound segments become `lossy`. That happens on 18 of 20 seeds, and at `3b1411c` on none of 10.
 
@@ -25,3 +24,7 @@ Since later fixes shifted its timing, the scenario fails on its own seed again, 
 Its pinned run with seed 3 has two marks. A tester took each away in turn, and added a third that holds, and the test failed each time. Neither mark has a ceiling, so that run no longer guards how long a stream may starve.
 
 Those three tests are now one [count over seeds](../seeds.md), with seed 3 among them.
+
+## The fix
+
+[An advertised backlog explains the silence](../summary-backlogs.md), and a summary that has waited until its first interval is forgotten is not judged. The scenario has lost this bug's line. Its streams can still [starve](starving-streams.md).

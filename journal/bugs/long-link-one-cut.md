@@ -1,7 +1,7 @@
 # long-link-one-cut: one fault behind long links gives a sound segment a verdict
 
 **State:** partly fixed; the rest was not reached.
-**Known issue:** If the news of a failure needs over a second, one cut, crash or pause can get a sound segment whose traffic is young called `unstable`, or now and then `lossy`. That takes a link of about 250 ms or more, or several of 100 ms in one segment.
+**Known issue:** One cut of a busy link of about 700 ms, the longest that can be used, makes it fail three times in a row, and so it becomes `unstable`.
 
 **How it showed.** A tester cut links of 100 and 110 ms once, one way, for 4 s, some 10 s after traffic began. A third of the sound segments over them became `unstable`.
 If the cut came just before the end of an interval they became `lossy`, with a probation of ten minutes. After a minute of even traffic the debit stays under 1%, and gives no verdict.
@@ -33,3 +33,10 @@ So the delay would have to be certified. That was not tried.
 **Cost.** A busy long link fails sooner in a short blackout: it outlasts one of a round trip and about 0.2 s. On wires of 80 to 300 ms that lose 5 to 20%, in bursts too, links failed once in 81 simulations, where they failed 73 times before this fix and [the measuring](satellite-link-flaps.md).
 
 That cost is [a bug of its own](short-cut-fails-a-long-link.md).
+
+## The second fix
+
+A segment of over 150 ms [gets more credit for one failure](../late-news.md). One cut then gives no verdict at 250 to 550 ms, in ten places each, nor at 600 ms in five. Both tests that were expected to fail now hold.
+
+**What is left** is no matter of the account. At 700 ms the link comes back and fails twice more, as "it keeps losing datagrams beyond repair", and it did so before this fix. By reading, a new session supposes a round trip of 100 ms, and gives its datagrams up before their receipts can come.
+Nothing was tried. `OneCutOfOneWayOfALinkOf700Ms` is expected to fail.

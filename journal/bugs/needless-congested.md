@@ -39,3 +39,5 @@ An objector gains nothing, as it is an end of the segment. `AnObjectorToOverflow
 **Undone by a second reader.** That cost breaks promise 1 with one crash and no liar: see [lost-disk-unstable](lost-disk-unstable.md). A router that has lost its disk again says that it cannot tell, but only at the last objection.
 So `AnObjectorToOverflowFromBeforeALostDisk.MakesNoIdleRouterCallItselfCongested` is again expected to fail. Its liar now sends the last objection, and `MakesNoIdleRouterSayThatItOverflows` is back.
 Not tried: to let the judge excuse forgotten overflow once. A dropper would gain every interval that it had kept open before a restart, and no verdict would show it.
+
+**Traced.** Its test gives no `lossy` verdict, and no account has a debit. `congested:x` is its only verdict, and excludes nothing.

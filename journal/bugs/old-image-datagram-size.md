@@ -29,3 +29,5 @@ Three or four segments became `lossy`: all that the large packets tried, also th
 **Weighed,** to make that bound 9,000 bytes. A liar could then send such frames into any mesh, and one of them holds a link of 300 kbit/s for its dead time. A link would first have to send a train piece by piece, at its capacity. That was not built.
 
 A second reader found the edited test as strict as before.
+
+**Its `lossy` verdict was not traced,** as its test ends before a summary is due. The test does show that the packets are lost: none arrives, and the relay counts them as `too_big`.

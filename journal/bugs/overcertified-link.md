@@ -21,3 +21,5 @@ In 100 simulated seconds a wire of 3 Mbit/s, certified for 10 and offered 6, fai
 
 **What that costs.** A second reader shaped a real wire, certified for 100 Mbit/s and offered 29, to 5 for 1.2, 2 and 3 s. The link used to fail, which excused the loss, and there was no verdict. Now it stays up, and its segment was `lossy` each time.
 To pace a certified link only after it has failed once or twice was tried. In the simulator, 20 dips of 0.8 to 5 s then gave 11 verdicts, against 13 with the pace and 12 with none. It was not kept.
+
+**Traced.** The test's `lossy:a:p:q` is true. Of 3,232 packets in its interval 2,505 were counted out of the segment, and of the next 4,252 only 1,085. No plea counted, as q had not seen the link full.

@@ -1,7 +1,6 @@
 # snapshot-is-lossy: a router that was resumed from a snapshot gets sound segments called `lossy`
 
-**State:** partly fixed; the rest was tried and failed.
-**Known issue:** A router that is resumed from a snapshot of its memory, and not restarted, can log an epoch twice. If at most `f` neighbours notice, as when it has no more or their sessions have ended meanwhile, it can also get sound segments and routers called `lossy`: restart `tallyd` after a restore.
+**State:** fixed.
 
 **How it showed.** A tester put back the memory of real routers, nine times in each of two runs. That gave 10 and 7 `lossy` verdicts, one on a healthy router as a whole, though only 220 and 355 of 105,000 packets were lost.
 In each run a router also logged one epoch twice. Nobody was [blamed](snapshot-accused.md). In a row of three, a rollback of the ingress by 20 ms to 5 s shows it in 6 cases of 6.
@@ -35,3 +34,12 @@ In a triangle with `f` = 1, rollbacks of the ingress by 0.4, 1 and 5 s each gave
 A second rollback 10 s later made it `unstable`, never `lossy`. After the second or third it was `failed`, as its disk "does not answer". Neither the store nor the threads' registers had been put back, so that may be the method's doing; it was not traced.
 On 11 real routers, pauses, crashes with old and empty disks, steps of the clock, one-way cuts and wires that lose, repeat and corrupt datagrams made none start afresh.
 By reading, liars cannot: they are at most `f`, a word counts once for each neighbour and boot, and a session's key is needed to spoil it. But `f` lying neighbours can keep their words fresh, and then each true rollback of another neighbour clears this router's debits once.
+
+## The second fix
+
+To a resumed router, all the time since the snapshot is one stall. So an end names the intervals of its stalls beside its summaries, and [the account writes them off](../late-news.md#snapshots) if they would bring a verdict. That needs no neighbour's word.
+
+**Test.** `GetsNoSoundSegmentCalledLossy` has lost its mark. `GetsNoVerdictWhereverItStandsAndHoweverMuchItHasLost` rolls each of three routers back by 0.3 to 70 s. No real router was rolled back.
+
+**What no fix can do** is in [the limits](../../docs/limits.md#disks-clocks-and-partitions). A router whose memory and disk are both put back has the inputs of its past, bit for bit, and seals the same epoch again.
+And a rollback that shows as no stall of 250 ms, or a second one within minutes, leaves the same summaries as a neighbour that replaces packets and resets its link, which promise 2 must exclude.

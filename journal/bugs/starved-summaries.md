@@ -1,7 +1,6 @@
 # starved-summaries: sound segments through a thin link become `lossy`
 
-**State:** partly fixed; the rest was tried and failed.
-**Known issue:** A router that spreads a few packets over thousands of segments through one thin link can get sound segments called `lossy`, as the link cannot carry their summaries in time.
+**State:** fixed.
 
 **How it showed.** 400 tiny packets a second, over 3,600 segments through a link of 1 Mbit/s, gave 179 to 222 exclusions with no attacker in them. Over 120 segments they gave none.
 
@@ -27,3 +26,11 @@ A router need not even send packets. Made-up summaries for 900 segments got a so
 
 Another read the rule on repeats: the lines of two segments never share a name, so only a router of a segment can hold back its repeats. In the simulator, with 36 streams over 0.1 Mbit/s and three seeds,
 crashes and pauses gave no verdict, and a silent dropper became `lossy` at the same moment, with and without the rule.
+
+## The second fix
+
+Both ends of such a link [advertise its backlog](../summary-backlogs.md), and the judges then ask for longer. What is unanswered after 50 s is written off, if the link's sender is `congested`.
+
+**Test.** `AnIngressThatUsesAThousandSegmentsThroughAVeryThinLink` has lost its mark, and has a second case of three minutes. `AnIngressThatSpreadsProtectedPacketsOverEverySegment` uses 3,600 segments on 1 and 2 Mbit/s.
+
+**The limit.** An interval with packets within their guaranteed rate is never written off, or a dropper could take those by filling its link with summaries. So its summary must come within the 50 s.

@@ -1,7 +1,6 @@
 # thin-links-are-lossy: beside an attacker, sound segments on very thin links become `lossy`
 
-**State:** not reached.
-**Known issue:** If `k` is 2 or more, traffic that leaves a compromised router can get many sound segments called `lossy` where the other links are full and carry about 70 kbit/s or less.
+**State:** fixed.
 
 **How it showed.** In random seeds 91001657 and 91002772, with `k` = 3 and links of mostly 35 and 63 kbit/s: 16 and 57 segments with no attacker in them become `lossy`, from about 50 s on. In the second a stream starves too. Both fail without their pauses and restarts.
 
@@ -15,3 +14,12 @@ So the cause is starved-summaries. The run holds with ten times the traffic on l
 **Tried.** Nothing.
 
 **Test.** The line of `seed-91001657` in `tests/sim/expected-failures.txt`.
+
+## The fix
+
+There were two causes. Most verdicts came of silence, which [an advertised backlog now explains](../summary-backlogs.md). That took `seed-91001657` from 52 failures on 57 seeds to 13.
+The rest were for packets that arrived too late to count, mostly markers: no queue dropped those, and they waited for up to 16 s while control messages took the link. A queue now drops a marker that has waited for 500 ms of the link's time, and pleads it as overflow. That took the 13 to 0.
+
+**Test.** `seed-91001657` and `fuzz-53`, which have lost this bug's lines, and `Queue.DropsAMarkerOnlyIfItWouldBeTooLateToCount`.
+
+**Cost.** An ingress gets no report for such a marker. Customers' packets can still be too late on these links, after a repair or a pause, and each such interval is a strike.

@@ -37,3 +37,5 @@ A tester judged that test **not as strict**. Two checks that had to hold on its 
 **What is left.** Any lower figure than 1 Mbit/s would leave no floor at all, so the far end cannot confirm the overflow of a thinner wire. The attempt above still stands.
 
 A second reader found the edited tests, and the model in `pace_test.cc`, as strict as before. A real wire that was policed to 400 Mbit/s for 14 s got no verdict.
+
+**Traced.** The verdicts of `GivesNoVerdictIfItIsVeryThin` are true. In the four intervals of one summary, 1,526 packets went into `p:q:y`, and 491 were counted out of it. `lossy:p:q` itself is a verdict on that wire.

@@ -29,6 +29,9 @@ class RogueRun::Puppet final : public Stage {
     summary.clear_lossy();  // as it withholds every record that hurts it
     if (run_.on_summary) run_.on_summary(summary);
   }
+  void on_advertisement(pb::Advertisement& says) override {
+    if (run_.on_advertisement) run_.on_advertisement(says);
+  }
   bool on_control_in(Insider&, RouterId, pb::Control& message) override {
     if (message.has_testimony()) run_.testimonies_.push_back(message.testimony());
     return !run_.on_control_in || run_.on_control_in(message);

@@ -21,6 +21,7 @@ class RogueRun {
     summary.set_blind(true);
     summary.set_counted_from(UINT32_MAX);
   };
+  std::function<void(pb::Advertisement&)> on_advertisement;
   std::function<bool(const pb::Control&)> on_control_in;
   std::function<void(pb::Control&)> on_control_out;
   std::function<void(Scene&)> on_poll;

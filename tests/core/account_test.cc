@@ -244,6 +244,59 @@ TEST_F(AnAccount, CreditsTheSecondBeforeAFailureAndNothingEarlier) {
   EXPECT_THAT(verdicts(), ElementsAre("unstable:a:b:c")) << "the failure may only have become known late";
 }
 
+class AnAccountOfALongSegment : public AnAccount {
+ protected:
+  // What is sent so long before a link fails is lost. Returns all debits.
+  int64_t lose_before_a_failure(Duration time) {
+    for (const RouterId router : chain_.whole()) {
+      pb::Advertisement says;
+      says.set_up("\3");
+      says.set_boot(1);
+      says.set_slowest_ms(limits::kLargestSkew / 1ms);
+      chain_.topology.install(chain_.clock.now(), chain_.topology.node(router).certificate, says, {});
+    }
+    for (const Instant end = chain_.clock.now() + time; chain_.clock.now() < end; chain_.wait(100ms)) send(10, 10);
+    fail_a_link();
+    return compare();
+  }
+  int outages_left() {
+    int left = 0;
+    while (segment().outages.take(chain_.clock.now())) ++left;
+    return left;
+  }
+};
+
+TEST_F(AnAccountOfALongSegment, PaysForNoCreditThatItDoesNotNeed) {
+  EXPECT_EQ(lose_before_a_failure(900ms), 0);
+  EXPECT_EQ(outages_left(), 2);
+}
+
+TEST_F(AnAccountOfALongSegment, PaysTheRestOfItsRationForTwoSecondsMore) {
+  EXPECT_EQ(lose_before_a_failure(2900ms), 0);
+  EXPECT_EQ(outages_left(), 0);
+}
+
+TEST_F(AnAccountOfALongSegment, OwesWhatItLostEarlierStill) { EXPECT_GE(lose_before_a_failure(4s), 50); }
+
+TEST_F(AnAccountOfALongSegment, HasTheUsualCreditForASecondFailure) {
+  EXPECT_EQ(lose_before_a_failure(900ms), 0);
+  EXPECT_GE(lose_before_a_failure(2900ms), 140);
+}
+
+TEST_F(AnAccount, WritesOffAStallOnlyWithAFailureAndOnlyOnce) {
+  const auto excuses = [&] { return accounts_.excuse_stall(segment(), {next_, next_ + 1}, {next_, next_ + 1}); };
+  send(100, 100);
+  chain_.wait(2s);
+  EXPECT_FALSE(excuses());
+  send(1, 1);
+  fail_a_link();
+  EXPECT_TRUE(excuses());
+  EXPECT_EQ(compare(), 0);
+  send(100, 100);
+  fail_a_link();
+  EXPECT_FALSE(excuses());
+}
+
 TEST_F(AnAccount, LetsNoCreditForOtherPacketsCoverAProtectedOneThatWasLostEarlier) {
   send(5, 5, Class::kProtected);
   chain_.wait(2s);

@@ -92,6 +92,18 @@ TEST(Congested, SaysThatItCannotTellOnlyUntilItHasCountedCause) {
   EXPECT_FALSE(cannot_tell());
 }
 
+TEST(Congested, SaysThatItOnlyDelaysSummariesUntilItHasCountedCause) {
+  Chain chain(2);
+  const auto held = [&] { return *at(chain, 1).in_force().at(RouterId{0}); };
+  at(chain, 0).admit_backlog();
+  chain.wait(2s);
+  EXPECT_TRUE(held().only_summaries);
+  EXPECT_FALSE(held().cannot_tell);
+  at(chain, 0).admit();
+  chain.wait(2s);
+  EXPECT_TRUE(held().is_for_overflow());
+}
+
 TEST(Congested, SurvivesARestartAndStillEndsInTime) {
   Chain chain(2);
   at(chain, 0).admit();

@@ -19,6 +19,8 @@ struct Appetite {
   Duration between_strikes = 95s;
   double overflow = 0.0095;
   Duration burst = 0s;  // of overflow, just after the first strike
+  bool claims_a_long_link = false;
+  bool has_one_outage = false;
 };
 
 struct Haul {
@@ -66,7 +68,12 @@ Haul take(const Appetite& appetite) {
     run.wait(time);
     drops_all = false;
   };
-  run.wait(kStart);
+  run.on_advertisement = [&](pb::Advertisement& says) {
+    if (appetite.claims_a_long_link) says.set_slowest_ms(limits::kLargestSkew / 1ms);
+  };
+  // So that they advertise again. The segments are too young to count it.
+  if (appetite.claims_a_long_link) run.act([](Scene& scene) { scene.router.reset_link(id("m3")); });
+  run.wait(kStart - run.now());
   run.on_control_in = [](const pb::Control& message) { return !message.has_trace(); };
   run.on_transit = [&](Scene& scene, const wire::Packet& packet) {
     if (scene.gang.self() != id("m2") || packet.payload.empty()) return true;
@@ -91,6 +98,7 @@ Haul take(const Appetite& appetite) {
   for (Duration at = 5s + appetite.between_outages; at < kLength; at += appetite.between_outages) {
     plan[at] = outage("m2", "m3");
   }
+  if (appetite.has_one_outage) plan = {{5s, outage("m2", "m3")}};
   for (Duration at = 500ms; at < kLength; at += appetite.between_strikes)
     plan[at] = [&] { to_strike = appetite.strike; };
   plan[1100ms] = [&] { is_bursting = true; };
@@ -127,6 +135,15 @@ TEST(AGangThatTakesEveryAllowanceInTurn, IsExcludedIfItOverdrawsAnyOfThem) {
   EXPECT_THAT(take({.strike = 160, .overflow = 0}).verdicts, is_excluded);
   EXPECT_THAT(take({.strike = 10, .between_strikes = 70s, .overflow = 0}).verdicts, is_excluded);
   EXPECT_THAT(take({.strike = 0, .overflow = 0.013}).verdicts, testing::Contains(testing::HasSubstr("m2")));
+}
+
+// One longer outage costs the whole ration, and takes less than the four above.
+TEST(AGangThatClaimsALongLink, TakesNoMoreThanWithAShortOne) {
+  EXPECT_THAT(take({.before_outage = 1600ms, .strike = 0, .claims_a_long_link = true}).verdicts, is_excluded);
+  Appetite appetite{.before_outage = 2900ms, .strike = 0, .claims_a_long_link = true, .has_one_outage = true};
+  EXPECT_THAT(take(appetite).verdicts, testing::IsEmpty());
+  appetite.before_outage = 4s;
+  EXPECT_THAT(take(appetite).verdicts, is_excluded);
 }
 
 }  // namespace

@@ -73,8 +73,16 @@ TEST(AShortCutOfOneWayOfALongLink, DoesNotFailIt) {
 }
 
 TEST(OneCutOfOneWayOfASatelliteLink, GivesNoVerdict) {
-  const auto verdicts = verdicts_after_one_cut(350);
-  known_bug("long-link-one-cut", [&] { EXPECT_THAT(verdicts, IsEmpty()); });
+  for (const int delay_ms : {250, 300, 350, 450, 550})
+    EXPECT_THAT(verdicts_after_one_cut(delay_ms), IsEmpty()) << delay_ms;
+}
+
+// A new session gives its datagrams up before their receipts can come, so the link fails twice more.
+TEST(OneCutOfOneWayOfALinkOf700Ms, GivesNoVerdict) {
+  const scenario::Scenario scenario = over_a_link_of(700, 200, "{at_s: 8, cut: [[a, b]], one_way: true, for_s: 4}");
+  const Outcome outcome(sim::Simulation(scenario).finish());
+  EXPECT_THAT(outcome.verdicts(), testing::IsSubsetOf({"unstable:a:b"}));
+  known_bug("long-link-one-cut", [&] { EXPECT_THAT(outcome.verdicts(), IsEmpty()); });
 }
 
 // The news has to travel back to the judge, and the packets that are lost left it as much earlier.
@@ -91,7 +99,7 @@ events: [{{at_s: {}, pause: [z], for_s: 4}}])";
     const double at_s = 8 + step * seconds(limits::kAccountTick) / 10;
     verdicts = play(map.scenario(1, fmt::format(kRest, at_s)), kNoGroundlessVerdict).verdicts();
   }
-  known_bug("long-link-one-cut", [&] { EXPECT_THAT(verdicts, IsEmpty()); });
+  EXPECT_THAT(verdicts, IsEmpty());
 }
 
 }  // namespace

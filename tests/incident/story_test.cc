@@ -105,6 +105,15 @@ TEST(Story, OfARouterThatCannotTellDoesNotSayThatItsQueuesDrop) {
   EXPECT_EQ(story_json(story).at("congestion").at("cannot_tell"), true);
 }
 
+TEST(Story, OfARouterThatDelaysSummariesDoesNotSayThatItsQueuesDrop) {
+  const Json held = {{"id", "congested:x"}, {"verdict", "congested"}, {"routers", {"x"}}, {"delays_summaries", true}};
+  const Accounts accounts = accounts_of({account("a", holding(held))});
+  Story story = verdicts_in(accounts).at(0);
+  tell(story, accounts);
+  EXPECT_THAT(story.proven, testing::HasSubstr("cannot carry summaries in time"));
+  EXPECT_EQ(story_json(story).at("congestion").at("delays_summaries"), true);
+}
+
 TEST(Story, OfAConvictionListsOnlyTransitHarmWorstFirst) {
   const List all = {harm("small", {"a", "x", "b"}, 1), harm("elsewhere", {"a", "c", "b"}, 5),
                     harm("ends_there", {"a", "c", "x"}, 5), harm("large", {"a", "c", "x", "b"}, 9)};

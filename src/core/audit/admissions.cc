@@ -20,8 +20,9 @@ Admission::Version version_of(const pb::Admission& says) { return {says.generati
 std::shared_ptr<const Admission> make(const pb::Signed& envelope, const pb::Admission& says, const std::string& name) {
   const std::string_view words =
       says.input_limit_mbps() > 0 ? "its processor is full, and its neighbours drop packets at its wish"
-      : says.cannot_tell() ? "it cannot tell whether its queues overflowed, as it has lost its disk or its counts"
-                           : "its queues drop more than normal loss";
+      : says.cannot_tell()    ? "it cannot tell whether its queues overflowed, as it has lost its disk or its counts"
+      : says.only_summaries() ? "one of its links cannot carry its segments' summaries in time"
+                              : "its queues drop more than normal loss";
   return std::make_shared<Admission>(Admission{envelope,
                                                version_of(says),
                                                {verdict::Verdict::kCongested,
@@ -29,6 +30,7 @@ std::shared_ptr<const Admission> make(const pb::Signed& envelope, const pb::Admi
                                                 says.since(),
                                                 fmt::format("{} says: {}", name, words)},
                                                says.cannot_tell(),
+                                               says.only_summaries(),
                                                says.input_limit_mbps(),
                                                says.limited_from()});
 }
@@ -54,7 +56,7 @@ void Admissions::load(const std::map<std::string, std::string>& stored) {
   if (has_overflowed_) suppose_overflow();
   undated_ = all_known();
   undated_until_ = context_.clock.now() + limits::kCongestedTime;
-  if (const auto own = known_.find(context_.self.id()); own != known_.end() && !own->second->cannot_tell)
+  if (const auto own = known_.find(context_.self.id()); own != known_.end() && own->second->is_for_overflow())
     stored_end_ = own->second->end() + context_.clock.shift();
   enforce(all_known());
 }
@@ -78,6 +80,11 @@ void Admissions::admit_ignorance() {
   renew();
 }
 
+void Admissions::admit_backlog() {
+  backlog_until_ = context_.clock.now() + limits::kCongestedTime;
+  admit_ignorance();
+}
+
 // A quarter, so that the figure seldom has to be lowered.
 void Admissions::admit_wishes() {
   const uint64_t wish_bps = context_.links.lowest_wish_bps();
@@ -98,7 +105,9 @@ void Admissions::renew() {
   says.set_generation(context_.self.certificate.generation);
   says.set_since(clock.epoch());
   says.set_until(tally::interval_of(clock.packet_time_of(cause_lasts_until_)) + 1);
-  says.set_cannot_tell(clock.now() >= counted_cause_until_);
+  const bool is_for_overflow = clock.now() < counted_cause_until_;
+  says.set_only_summaries(!is_for_overflow && clock.now() < backlog_until_);
+  says.set_cannot_tell(!is_for_overflow && !says.only_summaries());
   if (clock.now() < limited_until_) {
     says.set_input_limit_mbps(input_limit_mbps_);
     says.set_limited_from(tally::interval_of(clock.packet_time()));
@@ -108,7 +117,7 @@ void Admissions::renew() {
     const bool lasts =
         own.version.first == says.generation() && own.end() > clock.packet_time() + limits::kAdmissionRenewal;
     const bool has_same_limit = own.input_limit_mbps == says.input_limit_mbps();
-    const bool knows_better = (own.cannot_tell && !says.cannot_tell()) || !has_same_limit;
+    const bool knows_better = (is_for_overflow && !own.is_for_overflow()) || !has_same_limit;
     if (knows_better) says.set_until(std::max(says.until(), own.version.second + 1));  // or it would not replace it
     if ((lasts && !knows_better) || own.version >= version_of(says)) return;
     says.set_since(own.shown.epoch);
@@ -267,7 +276,7 @@ void Admissions::restore_own() {
   const Duration left = *stored_end_ - clock.mesh();
   stored_end_.reset();
   const Admission* own = standing(context_.self.id());
-  if (left > kHorizon || (own && !own->cannot_tell)) return;
+  if (left > kHorizon || (own && own->is_for_overflow())) return;
   const Instant end = clock.now() + std::clamp<Duration>(left, 0s, limits::kCongestedTime);
   counted_cause_until_ = std::max(counted_cause_until_, end);
   cause_lasts_until_ = std::max(cause_lasts_until_, end);

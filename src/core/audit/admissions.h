@@ -26,11 +26,13 @@ class Admissions final : link::Offers::Owner {
     Version version;  // the key's generation, and the end
     verdict::Exclusion shown;
     bool cannot_tell = false;
-    uint32_t input_limit_mbps = 0;  // these two as in pb::Admission
+    bool only_summaries = false;  // these three as in pb::Admission
+    uint32_t input_limit_mbps = 0;
     tally::Interval limited_from = 0;
 
     RouterId router() const { return shown.routers[0].id; }
     MeshTime end() const { return tally::start_of(version.second); }
+    bool is_for_overflow() const { return !cannot_tell && !only_summaries; }
     std::string id() const;
   };
   using Held = std::map<RouterId, std::shared_ptr<const Admission>>;
@@ -64,6 +66,8 @@ class Admissions final : link::Offers::Owner {
   // The same, for a time of which it has lost its counts. It then says only that it cannot tell, but is treated alike:
   // to deny it could get a sound segment called lossy, and to be spared would suit a dropper.
   void admit_ignorance();
+  // The same, as a summary that is overdue waits for one of its links: see audit/backlogs.h.
+  void admit_backlog();
   // A neighbour says that this router's wishes to slow down have cost packets: see link/wishes.h.
   void admit_wishes();
   bool admits() const { return known_.contains(context_.self.id()); }
@@ -141,6 +145,7 @@ class Admissions final : link::Offers::Owner {
   std::optional<MeshTime> stored_end_;  // of its own admission on the disk, until the time is known
   Instant cause_lasts_until_{};
   Instant counted_cause_until_{};
+  Instant backlog_until_{};
   Instant limited_until_{};
   uint32_t input_limit_mbps_ = 0;
   Ticker writes_{limits::kAdmissionSpacing};

@@ -82,6 +82,10 @@ class LossJudge {
   Judgement judgement_;
 };
 
+// Whether the two summaries cannot both be true, or show a loss that would bring a verdict at once.
+bool is_grave(tally::Segment& segment, tally::Span span, const pb::Summary& ours, const pb::Summary& theirs,
+              Pleas pleas);
+
 // Reasons not to let a thin segment save up its intervals for one summary. It has a debit, an open objection or a
 // recent burst:
 bool is_in_trouble(const tally::Segment& segment, tally::Span span);

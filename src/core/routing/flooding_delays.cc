@@ -20,4 +20,15 @@ void Flooding::watch_delays() {
   if (clock_.now() > as_advertised_at_ + limits::kDelta * 1s) readvertise(News::kGood);
 }
 
+void Flooding::add_backlogs(pb::Advertisement& says) const {
+  constexpr size_t kLargestBacklog = 10;  // bytes
+  for (const Backlog& one : backlogs_) {
+    if (says.ByteSizeLong() + kLargestBacklog > limits::kLargestBody) return;
+    pb::Advertisement::Backlog& said = *says.add_backlogs();
+    said.set_neighbor(number(one.neighbor));
+    said.set_waited_s(one.waited_s);
+    said.set_busy_s(one.busy_s);
+  }
+}
+
 }  // namespace tallymesh::routing
