@@ -11,9 +11,9 @@ It becomes the present key's then, or once every neighbour has been heard, or at
 
 The intact disk of a compromised router gets no more trust than a backup: whoever had the key could write to it too.
 
-**Also.** `tally drain` confirmed a lasting drain that was on one disk alone. Now a neighbour says when it has stored a version (`drains_stored`), and without one the command exits with 3. One is enough: `f` + 1 would refuse the drain of a dead link at every edge with two.
-So a neighbour that lies can confirm a drain and then not hand it back. It takes a lost disk and no other neighbour, too.
+**Also.** `tally drain` confirmed a lasting drain that was on one disk alone. Now a neighbour says when it has stored a version (`drains_stored`), and without `f` + 1 of those, or all, the command exits with 3.
+At first one was enough, since `f` + 1 gives status 3 at every small edge with a dead link. A second reader showed that such a drain is still lost with a new key, or if that one lies. The drain is obeyed either way, so the status only tells the truth.
 
 **Test.** `test_lost_disk.py -k "backup_and_a_new_key or is_confirmed"`, and the statuses in `drain_b` and `start_and_drain_alone` there.
 
-**Cost.** One control message from each neighbour for each change, and for each session of a router that has ever had a lasting drain. The command waits for a neighbour's fsync, or for 5 s.
+**Cost.** One control message from each neighbour for each change, and for each session of a router that has ever had a lasting drain. The command waits for its neighbours' fsyncs, or for 5 s.

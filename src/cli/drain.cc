@@ -57,13 +57,15 @@ void give_drain(const incident::Contact& router, const DrainRequest& request) {
   }
 }
 
-bool a_neighbor_stores_it(const incident::Contact& router) {
-  const auto deadline = std::chrono::steady_clock::now() + kTimeToStore;
-  while (incident::status_in(router.client.status()).drains_stored_by().empty()) {
-    if (std::chrono::steady_clock::now() > deadline) return false;
-    std::this_thread::sleep_for(kBetweenLooks);
+// With fewer than f + 1, or all, liars could keep it back, and a router with a new key would not believe it.
+bool enough_neighbors_store_it(const incident::Contact& router) {
+  for (const auto deadline = std::chrono::steady_clock::now() + kTimeToStore;
+       std::chrono::steady_clock::now() < deadline; std::this_thread::sleep_for(kBetweenLooks)) {
+    const pb::Status status = incident::status_in(router.client.status());
+    const auto needed = std::min<int64_t>(status.max_compromised() + 1L, status.neighbors_size());
+    if (status.drains_stored_by_size() >= needed) return true;
   }
-  return true;
+  return false;
 }
 
 ExitStatus await_quiet(const incident::Contact& router, const DrainRequest& request) {
@@ -89,8 +91,9 @@ ExitStatus drain(const DrainRequest& request, const Target& target) {
   std::fflush(stdout);
   const ExitStatus status = request.wait ? await_quiet(router, request) : kSuccess;
   const bool lasts = request.keep || request.undo || is_link;
-  if (!lasts || a_neighbor_stores_it(router)) return status;
-  print_warning(fmt::format("no neighbour has stored this yet, so it would be lost with the disk of {}", router.name));
+  if (!lasts || enough_neighbors_store_it(router)) return status;
+  print_warning(
+      fmt::format("too few neighbours have stored this yet, so it could be lost with the disk of {}", router.name));
   return status == kSuccess ? kRunFailed : status;
 }
 

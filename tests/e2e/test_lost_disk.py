@@ -109,7 +109,8 @@ def test_a_link_that_lost_large_datagrams_does_not_come_back_as_drained(tmp_path
 
 
 def drain_b(line: Line, heard_by: str) -> None:  # noqa: F811
-    assert tally("drain", "--keep", *line.sockets("b"), check=False).returncode == (0 if heard_by else 3)
+    is_safe = len(heard_by) == len(line.status("b")["neighbors"])
+    assert tally("drain", "--keep", *line.sockets("b"), check=False).returncode == (0 if is_safe else 3)
     for name in heard_by:
         wait_until(lambda: [one for one in ask(line.socket(name), "status", full=True)["routers"] if one["drained"]])
         tally("drain", "--undo", *line.sockets(name))  # which returns once all is on its disk
@@ -266,7 +267,7 @@ def test_a_neighbour_that_was_off_brings_back_no_drain_that_was_undone_meanwhile
     wait_until(lambda: line.status("b")["waits_for"] == ["a"])
     line.resume("b")
     wait_until(lambda: line.status("b")["state"] == "running")
-    tally("drain", "--undo", *line.sockets("b"))
+    assert tally("drain", "--undo", *line.sockets("b"), check=False).returncode == 3
     line.install("b")
     line.start("a")
     wait_until(lambda: line.status("b")["links_up"] == 2, 60)

@@ -80,8 +80,7 @@ bool Drains::is_confirmed(RouterId from, const pb::KeptDrains& kept) {
 std::vector<RouterId> Drains::stored_by() const {
   std::vector<RouterId> neighbors;
   for (const auto& [neighbor, version] : stored_) {
-    if (is_adopted_ && version == version_ && links_.find(neighbor) && !ledger_.excluded().is_convicted(neighbor))
-      neighbors.push_back(neighbor);
+    if (is_adopted_ && version == version_ && links_.find(neighbor)) neighbors.push_back(neighbor);
   }
   return neighbors;
 }

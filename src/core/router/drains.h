@@ -22,7 +22,7 @@ class Drains {
   // operator has changed since the start.
   void on_inventory(RouterId from, const pb::Inventory& inventory);
   void on_stored(RouterId by, uint64_t version) { stored_[by] = version; }
-  // The neighbours, other than convicts, that could hand back what lasts now.
+  // The neighbours that could hand back what lasts now.
   std::vector<RouterId> stored_by() const;
   // One that lasts goes on doing so until it is undone: a script that drains before a restart must not end it.
   void set_router(bool is_drained, bool lasts);
