@@ -1,6 +1,7 @@
 # snapshot-is-lossy: a router that was resumed from a snapshot gets sound segments called `lossy`
 
-**State:** fixed.
+**State:** partly fixed; the rest is impossible.
+**Limit:** A router that is resumed from a snapshot of its memory, on a host that gives nothing away, can log an epoch twice.
 
 **How it showed.** A tester put back the memory of real routers, nine times in each of two runs. That gave 10 and 7 `lossy` verdicts, one on a healthy router as a whole, though only 220 and 355 of 105,000 packets were lost.
 In each run a router also logged one epoch twice. Nobody was [blamed](snapshot-accused.md). In a row of three, a rollback of the ingress by 20 ms to 5 s shows it in 6 cases of 6.
@@ -26,7 +27,7 @@ In a triangle with `f` = 1, rollbacks of the ingress by 0.4, 1 and 5 s each gave
 
 **The epoch.** A router that is rolled back across a seal has forgotten it, and reaches the next seal before any neighbour need have told it. In the one case that was looked at, both seals had the same set. No fix was tried: it would have to read its disk before each seal, which a snapshot of the whole machine rolls back too.
 
-**Test.** `ARouterThatIsResumedFromASnapshot.GetsNoSoundSegmentCalledLossy` is expected to fail: its ingress has one neighbour. `StartsAfreshOnTheWordOfMoreThanFNeighborsAndNothingIsCalledLossy` fails without the fix, and `ANeighborThatFeignsRollbacks` is its control. The epoch has no test.
+**Test.** `ARouterThatIsResumedFromASnapshot.GetsNoSoundSegmentCalledLossy` is expected to fail: its ingress has one neighbour. `StartsAfreshOnTheWordOfMoreThanFNeighborsAndNothingIsCalledLossy` fails without the fix, and `ANeighborThatFeignsRollbacks` is its control.
 
 **Cost.** One short message after such a session. If more than `f` neighbours of a router are rolled back together, it starts afresh too.
 
@@ -41,5 +42,9 @@ To a resumed router, all the time since the snapshot is one stall. So an end nam
 
 **Test.** `GetsNoSoundSegmentCalledLossy` has lost its mark. `GetsNoVerdictWhereverItStandsAndHoweverMuchItHasLost` rolls each of three routers back by 0.3 to 70 s. No real router was rolled back.
 
-**What no fix can do** is in [the limits](../../docs/limits.md#disks-clocks-and-partitions). A router whose memory and disk are both put back has the inputs of its past, bit for bit, and seals the same epoch again.
+**What no fix can do** is in [the limits](../../docs/limits.md#what-no-fix-can-change). A router whose memory and disk are both put back has the inputs of its past, bit for bit, and seals the same epoch again.
 And a rollback that shows as no stall of 250 ms, or a second one within minutes, leaves the same summaries as a neighbour that replaces packets and resets its link, which promise 2 must exclude.
+
+**The argument, checked.** For the epoch it stands, though not because the disk is rolled back too: a router could ask its neighbours before each seal. But the snapshot can be taken between their answer and the seal, and no input then comes before the second one.
+`SealsNoEpochTwiceOrAtLeastWithTheSameSet` is expected to fail, and first asserts the same set. By reading, another set needs a record that was lost with over 20 s of memory, and no neighbour that runs on: that is [old-pair-votes](old-pair-votes.md).
+The argument about a second rollback within minutes was not checked, and has no test.
