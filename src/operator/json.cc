@@ -179,6 +179,7 @@ std::string line_of(const pb::Event& event, std::string_view name, double t) {
   object.add_if_used("id", event.id());
   object.add_if_used("ids", event.ids());
   object.add_if_used("last_epoch", event.last_epoch());
+  object.add_if_used("pardoned", event.pardoned());
   object.add_if_used("route", event.route());
   object.add_if_used("routers", event.routers());
   object.add("t", t);
