@@ -8,7 +8,7 @@
 **Cause.** A router that cannot store a verdict may relay none, so it left the mesh as soon as any write failed. But the write that fails first is nearly always the pulse, which only its own seals need.
 
 **Fix.** Such a router raises its alarm, says `failed`, seals nothing, and goes on forwarding. It leaves once something waits for the disk that it must obey or relay: a record, an admission of congestion, an order, or a note that a restart must not forget.
-Entries are of that kind unless they are written by `Ledger::store_at_leisure`.
+Since [drain-cuts-off-a-full-disk](drain-cuts-off-a-full-disk.md), only what `Ledger::store_verdict` writes is of that kind.
 Row 37 of the promises says that a full disk takes the links down. That now holds only from the first verdict on, and its check follows.
 
 **Tried.** A new link waits until all that the router has written is on the disk. With [a patch of one line](full-disk-cuts-customers.patch) it waits only for what is urgent, and comes back after a cut, a pause or a restart.

@@ -30,7 +30,7 @@ void ProbationBook::load(const std::map<std::string, std::string>& stored) {
 // The book may be a backup's, and offences may have begun each probation again at any time until this start. It leaves
 // the disk at once, or a restart that comes before the first review would take it for the present one.
 void ProbationBook::begin_again() {
-  ledger_.store_at_leisure(verdict::Ledger::kProbationsKey, "");
+  ledger_.store_aside(verdict::Ledger::kProbationsKey, "");
   doubted_until_ = clock_.now() - 1s;  // a review comes up to a second after a probation's end
 }
 
@@ -129,8 +129,8 @@ void ProbationBook::save(std::span<const verdict::Declaration> declared) {
   if (std::exchange(saved_, news) == news) return;
   book.set_written(clock_.epoch());
   book.set_shift_s(clock_.shift().count());
-  ledger_.store_at_leisure(verdict::Ledger::kProbationsKey,
-                           declared.empty() ? "" : wire::sign(book, self_.key).SerializeAsString());
+  ledger_.store_aside(verdict::Ledger::kProbationsKey,
+                      declared.empty() ? "" : wire::sign(book, self_.key).SerializeAsString());
 }
 
 }  // namespace tallymesh::audit

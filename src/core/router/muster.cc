@@ -38,7 +38,7 @@ bool Muster::request(uint64_t call) {
 
 void Muster::note_calls(size_t calls) {
   recent_calls_ = calls;
-  ledger_.store_at_leisure(kMustersKey, calls == 0 ? "" : std::to_string(calls));
+  ledger_.store_aside(kMustersKey, calls == 0 ? "" : std::to_string(calls));
 }
 
 std::vector<pb::Signed> Muster::answers() const {

@@ -67,7 +67,7 @@ void TimeSource::note_if_unchecked(bool is_sealing) {
   const bool is_unchecked = !is_trusted || std::chrono::abs(clock_.adjusted()) > Clock::kTolerance;
   if (is_unchecked == is_noted_unchecked_ || !ledger_.may_store_aside()) return;
   is_noted_unchecked_ = is_unchecked;
-  ledger_.store_at_leisure(kUncheckedKey, is_unchecked ? "1" : "");
+  ledger_.store_aside(kUncheckedKey, is_unchecked ? "1" : "");
 }
 
 bool TimeSource::may_speak_up() const {

@@ -102,7 +102,7 @@ void VerdictDates::on_change(const verdict::ExcludedSet& before, const verdict::
 void VerdictDates::keep(const pb::Spell& spell) {
   const std::string key = key_of_spell(spell.says());
   kept_[key] = spell;
-  ledger_.store_at_leisure(prefix_ + key, spell.SerializeAsString());
+  ledger_.store_aside(prefix_ + key, spell.SerializeAsString());
 }
 
 void VerdictDates::make_room() {
@@ -110,7 +110,7 @@ void VerdictDates::make_room() {
   if (std::cmp_less_equal(std::ranges::count_if(kept_, may_go), kMostEndedKept)) return;
   const auto oldest = std::ranges::min_element(
       kept_, {}, [&](const auto& one) { return std::pair(!may_go(one), one.second.until().at()); });
-  ledger_.store_at_leisure(prefix_ + oldest->first, "");
+  ledger_.store_aside(prefix_ + oldest->first, "");
   kept_.erase(oldest);
 }
 

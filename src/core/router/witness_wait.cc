@@ -44,7 +44,7 @@ bool WitnessWait::has_heard_enough() {
 // end the wait.
 void WitnessWait::keep_note(bool is_in_doubt) {
   if (std::exchange(has_note_, is_in_doubt) != is_in_doubt)
-    ledger_.store_at_leisure(verdict::Ledger::kUnheardKey, is_in_doubt ? "1" : "");
+    ledger_.store_aside(verdict::Ledger::kUnheardKey, is_in_doubt ? "1" : "");
 }
 
 bool WitnessWait::poll(bool is_resumed) {

@@ -30,6 +30,6 @@ void Ledger::set_has_history() {
   store_history();
 }
 
-void Ledger::store_history() { store_at_leisure(kHistoryKey, fmt::format("{} {}", clock_.epoch(), mesh_of(self_))); }
+void Ledger::store_history() { store_aside(kHistoryKey, fmt::format("{} {}", clock_.epoch(), mesh_of(self_))); }
 
 }  // namespace tallymesh::verdict

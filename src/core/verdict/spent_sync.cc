@@ -148,7 +148,7 @@ void SpentSync::poll() {
   if (proof_.review([this](const Attestation& one) { return is_void(one); }, ledger_.f())) believe_proof();
   if (!owed_.empty()) show_proof();
   if (!is_saved_ && ledger_.may_store_aside()) {
-    ledger_.store_at_leisure(Ledger::kProofKey, proof_message().SerializeAsString());
+    ledger_.store_aside(Ledger::kProofKey, proof_message().SerializeAsString());
     is_saved_ = true;
   }
 }
