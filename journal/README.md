@@ -16,6 +16,8 @@ written, so they name mechanisms and files that are gone.
 | [branches.md](branches.md) | A version of a slot replaces only what its author has seen, and needs no new date when clocks go back | Stands. Replaces doubted slots, eras and dormant declarations |
 | [summaries.md](summaries.md) | Signed counts at the ends of every segment, and what they cost | Stands. Its judging was **replaced** by [account](account.md) |
 | [account.md](account.md) | Whatever is not confirmed is a debit, and each allowance is rationed or public | Stands |
+| [summary-backlogs.md](summary-backlogs.md) | Both ends of a link must advertise that summaries wait, as a simpler excuse let droppers go | Stands |
+| [late-news.md](late-news.md) | More credit for one failure behind long links or a snapshot, for the whole ration of outages | Stands |
 | [one-judge.md](one-judge.md) | One pure judge of loss, one table of offences, one state of overload, and why the core did not shrink | Stands |
 | [dates.md](dates.md) | A packet is dated where its segment begins, and none expires in transit | Stands |
 | [long-routes.md](long-routes.md) | Routes of 128 routers, waits that follow the map, and why reports keep their route | Stands |
@@ -37,7 +39,9 @@ written, so they name mechanisms and files that are gone.
 | [pace.md](pace.md) | Slowing a link only when its wire falls behind, and finding the rate of a policer | Stands |
 | [penalty.md](penalty.md) | One penalty for bad wires, failing links and lossy segments, and a shortage of CPU without votes | Stands |
 | [epochs.md](epochs.md) | Agreement without a quorum, and its model | Stands. Its registers were replaced by [ledger](ledger.md) |
+| [seal-wait.md](seal-wait.md) | A seal waits 20 s, and half of the guard against lag stays | Stands. Amends [epochs](epochs.md) |
 | [whole-stores.md](whole-stores.md) | A mark in memory proves a store whole; without one, a mesh waits for every router or for the operator | Stands. Replaces the 10 s rule, "most of the mesh" and the reading of SQLite's log |
+| [the-operators-word.md](the-operators-word.md) | No history begins by itself, and only a router's own host bears out the time | Stands. Replaces the closed island of [whole-stores](whole-stores.md), and the witnesses of [knowing-the-time](knowing-the-time.md) |
 | [ledger.md](ledger.md) | Slots for verdicts without blame, convictions that last, and a flooder that the mesh does not multiply | Stands |
 | [lapsed.md](lapsed.md) | A conviction that loses a witness is remembered and avoided; and where a router or `tally-verify` cannot tell, it says so | Stands |
 | [one-rule-for-evidence.md](one-rule-for-evidence.md) | What follows by one `f` follows by every lower one; evidence gives ids; a large finding travels in pieces | Stands |
@@ -99,6 +103,8 @@ written, so they name mechanisms and files that are gone.
 | [routing-tables.md](routing-tables.md) | Following policy rules by asking the kernel, and not by copying them | Stands |
 | [ordinary-hosts.md](ordinary-hosts.md) | A firewall that is put back and not locked, source addresses, and slow and full disks | Stands, but for the firewall and the borrowed address |
 | [own-routes.md](own-routes.md) | The routes into the mesh: their metric, their source, aggregates, and comparing them with the kernel's | Stands |
+| [discard-routes.md](discard-routes.md) | An `unreachable` route lies under each of the router's own, and outlasts it | Stands |
+| [prefix-owners.md](prefix-owners.md) | Whose prefix it is: withdrawals, and the prefixes within an aggregate | Stands |
 | [testing-trains-and-reroute.md](testing-trains-and-reroute.md) | What bad wires, crashes and damaged files did to trains, fast reroute, the store and the roster | Stands |
 | [testing-circuits-and-keys.md](testing-circuits-and-keys.md) | What faults and bad input did to threads, circuits, keys, orders and the NOC | A record |
 | [sanitized-runs.md](sanitized-runs.md) | Real routers with random faults under sanitizers, and how the leads on crashes and hangs ended | Current |
@@ -139,7 +145,9 @@ written, so they name mechanisms and files that are gone.
 | [operators-folder.md](operators-folder.md) | One lock and one commit for the operator's folder, and a rotation that asks the routers | Stands |
 | [dead-certificates.md](dead-certificates.md) | One answer to whether a certificate's word still counts | Stands |
 | [signed-answers.md](signed-answers.md) | An answer says who holds it and as of when, for 2f + 1 signatures | Stands |
+| [most-of-the-mesh.md](most-of-the-mesh.md) | Status 0 takes over (n + f) / 2 routers, and pardons and new keys are confirmed at every router | Stands. Replaces the 2f + 1 signers of [signed-answers](signed-answers.md) |
 | [who-was-hurt.md](who-was-hurt.md) | Which customers an incident is said to have hurt | Stands |
+| [one-date.md](one-date.md) | A verdict's date is stored once, in the ledger | Stands. Replaces the dates of [incidents-by-key](incidents-by-key.md) |
 | [planned-work.md](planned-work.md) | When a drained failure is free, and signed orders outside the ledger | Stands |
 | [customer-counts.md](customer-counts.md) | Each customer's loss, and `tally explain` with thousands of verdicts | Stands |
 | [counts-that-last.md](counts-that-last.md) | How customers' counts are stored, dated and known to be whole | Stands |
