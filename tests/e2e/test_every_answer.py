@@ -139,6 +139,7 @@ def check_metrics_and_alerts(mesh: KnownMesh) -> None:
     wanted += ['alertname="TallymeshConvictionDisputed"'] * holds_a_void_conviction
     # Restarts may make a link unstable. Without a majority, a conviction that is held may raise either alert.
     optional = "LinkUnstable" + ("" if mesh.majority() else "|RouterConvicted|ConvictionDisputed")
+    optional += "|NeedsResume" * bool(mesh.catching_up)  # once they have waited for 20 s
     firing = f'ALERTS{{alertstate="firing",alertname!~"Tallymesh({optional})"}}'
     test = {"expr": f"count by (alertname, instance, neighbor, culprit) ({firing})",
             "eval_time": "6m", "exp_samples": [{"labels": f"{{{labels}}}", "value": 1} for labels in wanted]}

@@ -44,7 +44,7 @@ def reboot_without_ntp(routers: Line, names: str) -> None:
     routers.cut_power(back=names)
 
 
-def test_a_mesh_that_reboots_without_ntp_seals_at_each_host_once_it_has_that_or_the_operators_word(line: Line) -> None:  # noqa: F811
+def test_after_a_reboot_without_ntp_each_router_waits_for_that_or_the_operator(line: Line) -> None:  # noqa: F811
     line.bring_up("abc")
     reboot_without_ntp(line, "abc")
     wait_until(lambda: line.status("a")["reachable_routers"] == 3)
