@@ -297,6 +297,20 @@ TEST_F(AnAccount, WritesOffAStallOnlyWithAFailureAndOnlyOnce) {
   EXPECT_FALSE(excuses());
 }
 
+TEST_F(AnAccount, TakesASummaryForStaleBeforeItForgetsTheFirstOfItsIntervals) {
+  const tally::Span span{next_, next_ + tally::Segment::kLongestSpan};
+  send(10, 0);
+  compare();
+  chain_.wait(25s);
+  send(10, 0);
+  EXPECT_FALSE(accounts_.is_stale(segment(), span));
+  while (!accounts_.is_stale(segment(), span)) {
+    chain_.wait(Chain::kStep);
+    ASSERT_EQ(segment().entries.front().interval, span.first);
+  }
+  EXPECT_FALSE(accounts_.is_stale(segment(), {segment().entries.back().interval, span.end})) << "that one is open";
+}
+
 TEST_F(AnAccount, LetsNoCreditForOtherPacketsCoverAProtectedOneThatWasLostEarlier) {
   send(5, 5, Class::kProtected);
   chain_.wait(2s);
