@@ -47,8 +47,9 @@ Only the chosen one was built. An [earlier quorum](bugs/liar-withholds-the-pardo
 | 7 routers, f = 2 | 7 | 0.05 s | 0.04 s | 0.51 s |
 | 200 with 14 links each, f = 5 | 108 | 0.45 s | 0.34 s | 0.47 s |
 | a plain ring of 200, f = 5 | 108 | 1.63 s | 1.44 s | 1.63 s |
+| 400 with 10 links each, f = 5 | 208 | 0.72 s | 0.72 s | 1.75 s |
 
-Before, an answer at one socket of the larger two waited 1.4 s for links to time out. The worst of the smallest is the limit of two queries a second.
+Before, an answer at one socket of the larger ones waited 1.4 s for links to time out. The worst of the smallest is the limit of two queries a second.
 With 3,200 routers and 4,000 verdicts, `bench/explain.py` went from about 1.5 s to 3.5 s. That includes its own time to sign for 1,600 routers, in Python.
 
 ## What it costs
