@@ -272,6 +272,14 @@ constexpr std::string_view kRulesOfMetrics = R"(
   chain metrics_onward {{ type filter hook forward priority filter - 1; tcp dport {port} goto metrics_of_neighbors; }}
 )";
 
+// With `route_localnet`, the host takes packets for its loopback addresses by any device.
+constexpr std::string_view kRulesOfLocalMetrics = R"(
+  chain metrics_in {{
+    type filter hook input priority filter - 1
+    iiftype != loopback {} tcp dport {} counter drop comment "asks for the host's own metrics from outside"
+  }}
+)";
+
 constexpr std::string_view kWarned = "7475:7475";
 constexpr std::string_view kReturnErrors = R"(
     icmp type { destination-unreachable, time-exceeded, parameter-problem } return
@@ -331,8 +339,10 @@ std::string match_listener(const wire::Address& listen, std::string_view end) {
 
 // A device that is only guessed to be a wire may be the customers'.
 std::string rules_of_metrics(unsigned tun, const FirewallPolicy& policy, const Wires::Found& wires) {
-  if (!policy.metrics || is_loopback(policy.metrics->address)) return "";
+  if (!policy.metrics) return "";
   const wire::Address& address = policy.metrics->address;
+  if (is_loopback(address))
+    return fmt::format(kRulesOfLocalMetrics, match_listener(address, "daddr"), policy.metrics->port);
   const auto listener = [&](std::string_view end) {
     if (!is_unspecified(address)) return match_listener(address, end);
     return std::string(wire::is_ipv4(address) ? "meta nfproto ipv4" : "");

@@ -100,3 +100,11 @@ def test_nor_does_a_customer_read_another_routers_by_the_underlay(network: Netwo
     network.start("0.0.0.0:9475" if is_translated else "127.0.0.1:9475")
     network.near.run(f"ping -c 1 -i 0.1 -w 30 {FAR_WIRE}" if is_translated else "true")
     assert reads(network.a.host, FAR_WIRE, 30) and not reads(network.near, FAR_WIRE)
+
+
+def test_a_loopback_address_answers_no_customer_though_the_host_routes_such_addresses(network: Network) -> None:
+    network.a.host.run("sysctl -qw net.ipv4.conf.all.route_localnet=1")
+    network.start("127.0.0.1:9475")
+    network.near.run("sysctl -qw net.ipv4.conf.all.route_localnet=1; ip address flush dev lo; "
+                     "ping -c 1 -i 0.1 -w 30 127.0.0.1")
+    assert reads(network.a.host, "127.0.0.1", 30) and not reads(network.near, "127.0.0.1")
