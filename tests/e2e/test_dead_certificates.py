@@ -65,11 +65,12 @@ def restart(*routers: Router) -> None:
 
 def test_a_retired_routers_routes_stay_until_a_reload(mesh: Mesh) -> None:
     start_with_the_prefix(mesh)
+    mesh["b"].prefixes.append("10.20.0.0/16")
+    mesh.keygen()  # while b may still keep its link to c, or the removal would end the route
     revoke_c(mesh, "--retire")
     stop_c(mesh)
-    mesh.description["routers"].pop()
-    mesh.description["links"].pop()
-    await_next_look(mesh, "10.20.0.0/16")
+    assert mesh["b"].ask("reload") == {}
+    eventually(lambda: is_routed(mesh, "10.20.0.0/16"), "a to look again")
     assert is_routed(mesh)
     assert mesh["a"].ask("reload") == {}
     eventually(lambda: not is_routed(mesh), "the route to go")
