@@ -19,6 +19,24 @@ So they are not redistributed, and no next hop resolves by them. Later BIRDs wou
 A routing daemon's own routes go with the device, and would go with their sessions anyway. `tallyd` cannot tell a prefix that must wait for the mesh from one that has rightly moved to an uplink, so it lays nothing under them.
 An operator who names them in `routes` gets both: the daemon's route wins by its metric, and the discard route lies below. That is tested with both daemons.
 
+But a daemon that does not see them [resolves its next hops by a shorter route](bugs/next-hop-falls-to-a-shorter-route.md).
+
+## A last resort for the same prefix
+
+A host's route with a metric over 2048 loses to `tallyd`'s and beat the discard route, so a stopped edge sent by it in both families. With `0.0.0.0/0` in `routes`, every default route is such a route.
+
+| option | outcome |
+|---|---|
+| **A second discard route with the metric 2048, behind `tallyd`'s** | None leaks. IPv6 puts a new route last among its equals, so `tallyd`'s replaces the discard route, which is then appended again. A boot adds one for every prefix, and `tallyd` removes the needless ones once it has read the host's routes |
+| One with 2049 | Not built. It would tie with a host's route, and `tallyd` would take it for a last resort |
+| Discard routes for the two halves | Not built. They would beat the host's better routes to that prefix too, and a single address has no halves |
+
+## A boot with mistyped files
+
+The boot's unit read only `tallyd.yaml`, so a file that was no YAML, or had `tun` or `routes` misspelt, failed open just when `tallyd` could not start. So each run saves what it routes, and the unit adds that too unless the files are sound.
+To parse what is left of the file would miss a file that is cut short, and a damaged certificate. To add the saved routes always would outlast a sound file that has no device any more.
+The state folder is sought in its usual place, and by the file's line for `state_dir` alone. A router whose folder is elsewhere, and whose mistake is in that line, still fails open.
+
 ## Smaller choices
 
 | question | chosen | why |

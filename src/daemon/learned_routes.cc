@@ -81,8 +81,8 @@ void LearnedRoutes::poll(Instant now, const DaemonConfig& config, Router& router
   }
   if (is_saving_ || !(std::exchange(is_unsaved_, false) || has_save_failed_)) return;
   is_saving_ = true;
-  asio::post(disk_thread_, [this, egresses = config.learn_routes ? egresses_ : Egresses()] {
-    save(egresses);
+  asio::post(disk_thread_, [this, config, egresses = config.learn_routes ? egresses_ : Egresses()] {
+    save(config, egresses);
     is_saving_ = false;
   });
 }
@@ -157,7 +157,7 @@ LearnedRoutes::Egresses LearnedRoutes::read_saved(const std::filesystem::path& f
   return egresses;
 }
 
-void LearnedRoutes::save(const Egresses& egresses) try {
+void LearnedRoutes::save(const DaemonConfig& config, const Egresses& egresses) try {
   std::string text;
   for (const auto& [id, egress] : egresses) {
     text += std::to_string(number(id)) + " " + std::to_string(egress.serial);
@@ -166,6 +166,7 @@ void LearnedRoutes::save(const Egresses& egresses) try {
     text += "\n";
   }
   text.empty() ? void(std::filesystem::remove(file_)) : write_file(file_, text, {.durable = true});
+  save_discards(config, prefixes_of_others(egresses, self_));
   has_save_failed_ = false;
 } catch (const std::system_error& error) {
   if (!has_save_failed_.exchange(true))

@@ -41,7 +41,7 @@ class LearnedRoutes {
 
   static Egresses read_saved(const std::filesystem::path& file);
   static std::vector<wire::Prefix> prefixes_of_others(const Egresses& egresses, RouterId self);
-  void save(const Egresses& egresses);
+  void save(const DaemonConfig& config, const Egresses& egresses);
   void learn(Router& router);
   void take(const Router& router, const std::shared_ptr<const wire::Certificate>& certificate);
   bool is_gone(Router& router, RouterId id, Egress& egress);
@@ -53,7 +53,7 @@ class LearnedRoutes {
   Instant next_look_;
   Instant first_review_;
   bool is_stale_ = false;
-  bool is_unsaved_ = false;
+  bool is_unsaved_ = true;
   std::atomic<bool> is_busy_ = false;
   std::atomic<bool> is_saving_ = false;
   std::atomic<bool> has_save_failed_ = false;

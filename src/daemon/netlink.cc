@@ -9,6 +9,7 @@
 
 #include "base/codec.h"
 #include "daemon/interfaces.h"
+#include "daemon/last_resorts.h"
 #include "operator/endpoint.h"
 #include "operator/files.h"
 
@@ -254,7 +255,9 @@ std::vector<wire::Prefix> read_discard_routes(uint32_t metric) {
   return prefixes;
 }
 
-void add_discard_route(const PlainRoute& route) { add_route(kNoDevice, route); }
+void add_discard_route(const PlainRoute& route) {
+  change_route(RTM_NEWROUTE, NLM_F_CREATE | NLM_F_APPEND, kNoDevice, route);
+}
 
 void remove_discard_route(const PlainRoute& route) { remove_route(kNoDevice, route); }
 
@@ -271,8 +274,10 @@ std::vector<PlainRoute> read_discarding_routes(bool is_ipv4, bool with_objects) 
   return routes;
 }
 
+// IPv6 would put a new route behind a discard route of its metric.
 void add_route(unsigned device, const PlainRoute& route) {
-  change_route(RTM_NEWROUTE, NLM_F_CREATE | (route.source ? NLM_F_REPLACE : 0), device, route);
+  const bool replaces = route.source || route.metric == LastResorts::kRank;
+  change_route(RTM_NEWROUTE, NLM_F_CREATE | (replaces ? NLM_F_REPLACE : 0), device, route);
 }
 
 void remove_route(unsigned device, const PlainRoute& route) { change_route(RTM_DELROUTE, 0, device, route); }

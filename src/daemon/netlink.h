@@ -35,13 +35,14 @@ void add_address(unsigned device, const wire::Address& address, const wire::Addr
 void remove_address(unsigned device, const wire::Address& address, const wire::Address& far_end,
                     const std::string& what);
 
-// These three throw std::system_error. To add what is there, or remove what is not, succeeds. A route with a source
-// replaces one of its prefix and metric.
+// These three throw std::system_error. To add what is there, or remove what is not, succeeds. A route with a source,
+// or that outranks last resorts, replaces the first of its prefix and metric.
 std::vector<PlainRoute> read_plain_routes(unsigned device);
 void add_route(unsigned device, const PlainRoute& route);
 void remove_route(unsigned device, const PlainRoute& route);
 
 // The same for `unreachable` routes with the protocol `kernel`, which routing daemons and network managers pass over.
+// One is added behind the others of its prefix and metric.
 std::vector<wire::Prefix> read_discard_routes(uint32_t metric);
 void add_discard_route(const PlainRoute& route);
 void remove_discard_route(const PlainRoute& route);

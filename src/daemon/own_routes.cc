@@ -204,20 +204,20 @@ std::string OwnRoutes::look(bool is_trial) {
   }
   held_ = std::move(held);
   refused_ = std::move(refused);
-  if (std::string why = put_discards_under(prefixes); !why.empty()) refusal = std::move(why);
+  if (std::string why = put_discards_under(prefixes, last_resorts); !why.empty()) refusal = std::move(why);
   for (const auto& [key, route] : found) remove_route(device_, route);
   is_first_look_ = false;
   return refusal;
 }
 
 // While the routes above them are there, or one would stop packets that a shorter route takes into the mesh.
-std::string OwnRoutes::put_discards_under(const Prefixes& prefixes) {
+std::string OwnRoutes::put_discards_under(const Prefixes& prefixes, const LastResorts& last_resorts) {
   if (!terms_.learns) discards_.account_for_all();
   for (const Prefixes* known : {&terms_.routes, &terms_.fallbacks, &terms_.certified, &others_})
     discards_.account_for(*known);
   discards_.make_way_for(terms_.neighbors);
   awaits_all_ = discards_.has_inherited();
-  return discards_.keep_only(not_within(prefixes, terms_.fallbacks));
+  return discards_.keep_only(not_within(prefixes, terms_.fallbacks), last_resorts, last_resorts_.has_value());
 }
 
 // The former ones go last, or the device would be left with none.

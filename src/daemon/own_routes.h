@@ -67,7 +67,7 @@ class OwnRoutes {
   void look_and_report();
   std::string look(bool is_trial);
   Prefixes wanted_prefixes(const LastResorts& last_resorts);
-  std::string put_discards_under(const Prefixes& prefixes);
+  std::string put_discards_under(const Prefixes& prefixes, const LastResorts& last_resorts);
   std::vector<PlainRoute> read_own_routes() const;
   MeshSources mend_addresses() const;
 

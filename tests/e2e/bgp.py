@@ -42,6 +42,14 @@ class Frr:
         for family in ("ipv4", "ipv6"):
             self.ask("configure", "router bgp 64500", f"address-family {family} unicast", "redistribute kernel")
 
+    def add_static_routes(self, gateways):
+        """By prefix. None makes a null route."""
+        self.start("staticd", [f"{'ipv6' if ':' in prefix else 'ip'} route {prefix} {gateway or 'Null0 200'}"
+                               for prefix, gateway in gateways.items()])
+
+    def has_a_session(self):
+        return "state = Established" in self.ask("show bgp neighbors")
+
     def known_routes(self):
         return self.ask("show ip route", "show ipv6 route", "show bgp ipv4 unicast", "show bgp ipv6 unicast")
 
@@ -86,6 +94,15 @@ class Bird:
     def redistribute_the_kernels_routes(self):
         self.fixed = self.fixed.replace("protocol kernel {", "protocol kernel { learn; scan time 1;")
         self.announce()
+
+    def add_static_routes(self, gateways):
+        for prefix, gateway in gateways.items():
+            family, way = "ipv6" if ":" in prefix else "ipv4", f"via {gateway}" if gateway else "unreachable"
+            self.fixed += f"protocol static {{ {family} {{ preference 1; }}; route {prefix} {way}; }}\n"
+        self.announce()
+
+    def has_a_session(self):
+        return "Established" in self.host.run(f"cd {self.folder}; birdc -s bird.sock show protocols")
 
     def known_routes(self):
         return self.host.run(f"cd {self.folder}; birdc -s bird.sock show route")

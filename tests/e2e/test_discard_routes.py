@@ -9,6 +9,7 @@ from pathlib import Path
 
 import pytest
 from bgp import Bird, Frr
+from known_bug import known_bug
 from namespaces import Host, eventually, needs_root
 from plain_mesh import BIN, Anycast, Mesh, Router
 from test_learned_routes import await_next_look
@@ -232,3 +233,124 @@ def test_a_route_of_frr_to_the_same_prefix_is_installed_and_wins_while_the_route
     frr.start("staticd", ["ip route 10.0.0.0/8 198.19.0.2 254", "ipv6 route 2001:db8::/32 fd19::2 254"])
     eventually(lambda: edge.in_the_clear() == OF_B, "FRR's routes to serve")
     assert discards(edge.a) == set(edge.settings["routes"])
+
+
+MISTAKES = {
+    "no_yaml": lambda text: text + "customers: {acme: [10.1.0.0/24}\n",
+    "indented": lambda text: text.replace("\nstate_dir:", "\n  state_dir:"),
+    "misspelt_tun": lambda text: text.replace("\ntun:", "\ntunn:"),
+    "misspelt_routes": lambda text: text.replace("routes:", "rotues:"),
+    "bad_prefix": lambda text: text + "fallback_routes: [10.0.0.1/8]\n",
+    "cut_short": lambda text: text[:text.index("\nkey:")] + "\nstate_dir: elsewhere\n",
+}
+
+
+@pytest.mark.parametrize("settings", [{}, LEARNING], ids=["named", "learned"])
+def test_a_boot_with_mistyped_files_discards_what_the_last_run_routed(edge: Edge, settings: dict) -> None:
+    edge.settings |= settings | {"state_dir": "elsewhere"}
+    edge.start()
+    saved = edge.a.folder / "elsewhere/discard_routes.yaml"
+    eventually(lambda: ("10.2.0.0/16" if settings else "10.0.0.0/8") in saved.read_text(), "the routes' file")
+    right = edge.a.config.read_text()
+    for name, mistype in MISTAKES.items():
+        edge.lose_every_route_to_the_mesh()
+        edge.a.config.write_text(mistype(right))
+        said = edge.boot()
+        assert edge.in_the_clear() == set(), name
+        assert name != "no_yaml" or ("tallyd.yaml:" in said and "status 2" in said)
+    edge.lose_every_route_to_the_mesh()
+    edge.a.config.write_text(right)
+    (edge.a.folder / "router.cert").write_bytes(b"")
+    edge.boot()
+    assert edge.in_the_clear() == set()
+
+
+def test_but_not_once_a_sound_file_has_no_device(edge: Edge) -> None:
+    edge.start()
+    eventually((edge.a.state / "discard_routes.yaml").exists, "the routes' file")
+    edge.lose_every_route_to_the_mesh()
+    edge.a.prefixes.clear()
+    edge.mesh.keygen()
+    assert edge.boot() == "" and edge.in_the_clear() == OF_B
+
+
+@pytest.mark.parametrize("routes", [["10.0.0.0/8", "2001:db8::/32"], ["0.0.0.0/0", "::/0"]], ids=["same", "default"])
+@pytest.mark.parametrize("has_source", [False, True])
+def test_a_last_resort_for_the_very_prefix_serves_only_if_the_mesh_file_says_so(
+    edge: Edge, routes: list[str], has_source: bool
+) -> None:
+    a, b = edge.mesh
+
+    def add_last_resorts() -> None:
+        a.host.run("ip route delete default; ip -6 route delete default")
+        for route, gateway in zip(routes, ("198.19.0.2", "fd19::2")):
+            a.host.run(f"ip route add {route} via {gateway} metric 2049")
+
+    def start_and_carry() -> None:
+        a.start()
+        a.host.run(f"ping -c 1 -i 0.1 -w 30 -I {a.address} {b.address}")
+        a.host.run(f"ping -c 1 -i 0.1 -w 30 -I {a.address6} {b.address6}")
+        assert a.ask("reload") == {}
+
+    if not has_source:  # tallyd's routes name none where the host has no choice
+        a.prefixes += ["fd19::/64"]
+    edge.settings["routes"] = routes
+    edge.mesh.keygen()
+    assert edge.boot() == ""
+    add_last_resorts()
+    assert edge.in_the_clear() == set()
+    b.start()
+    for fault in ("true", "ip link set tally0 down"):
+        start_and_carry()
+        a.host.run(fault)
+        assert edge.in_the_clear() == set()
+        a.kill()
+        assert edge.in_the_clear() == set()
+    start_and_carry()
+    edge.settings["fallback_routes"] = routes[:1]
+    edge.mesh.keygen()
+    assert a.ask("reload") == {} and edge.in_the_clear() == set()
+    a.kill()
+    assert edge.in_the_clear() == {"10.2.0.7"}
+
+
+def test_nor_does_one_that_has_come_since_the_start_and_its_discard_route_goes_with_it(edge: Edge) -> None:
+    a, last_resort = edge.a, "10.0.0.0/8 via 198.19.0.2 metric 9999"
+    edge.start()
+    a.host.run(f"ip route add {last_resort}")
+    eventually(lambda: "metric 2048" in a.host.run("ip route show type unreachable"), "the second discard route")
+    a.kill()
+    assert edge.in_the_clear() == set()
+    a.host.run(f"ip route delete {last_resort}")
+    a.start()
+    eventually(lambda: "metric 2048" not in a.host.run("ip route") and "tally0" in way(a, "10.2.0.7"), "it to go")
+
+
+@SPEAKERS
+@pytest.mark.parametrize("is_guarded", [False, True])
+def test_a_null_route_keeps_bgps_next_hops_from_a_shorter_route(
+    edge: Edge, speaker: type[Frr | Bird], is_guarded: bool
+) -> None:
+    """The daemon sees no discard route, and keeps its peer's routes until the session has timed out."""
+    a, b = edge.mesh
+    anycast = Anycast([b], *BY_BGP)
+    edge.settings["routes"] += list(BY_BGP)
+    edge.start()
+    ingress, egress = speaker(a, [b], 100), speaker(b, [a], 100)
+    guards = {prefix: None for prefix in edge.settings["routes"][:2] if is_guarded}
+    ingress.add_static_routes({"10.0.0.0/7": "198.19.0.2", "2001:db8::/31": "fd19::2"} | guards)
+    egress.announce(*BY_BGP)
+    eventually(lambda: all(f"via {hop} " in way(a, one) for one, hop in zip(BY_BGP.values(), (b.address, b.address6))),
+               "BGP's routes")
+    a.kill()
+    seen: set[str] = set()
+
+    def has_timed_out() -> bool:
+        seen.update(edge.in_the_clear(*BY_BGP.values()).intersection(BY_BGP.values()))
+        return not egress.has_a_session() and not ingress.has_a_session()
+
+    eventually(has_timed_out, "the sessions to end")
+    a.start()
+    anycast.expect(a, BY_BGP.values(), "b")
+    with contextlib.nullcontext() if is_guarded else known_bug("next-hop-falls-to-a-shorter-route"):
+        assert seen == set()

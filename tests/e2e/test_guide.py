@@ -99,7 +99,7 @@ def test_the_package_discards_packets_for_the_mesh_from_a_boot_until_it_is_purge
         rights = "--clear-groups --inh-caps=-all,+net_admin --ambient-caps=-all,+net_admin"
         host.run("ip route add unreachable 100.64.0.0/10 proto kernel metric 9999")  # not tallyd's
         host.run(f"setpriv --reuid {unit['User']} --regid {unit['Group']} {rights} {unit['ExecStart']}")
-        for command, left in (("true", 3), ("dpkg --remove tallymesh", 3), ("dpkg --purge tallymesh", 1)):
+        for command, left in (("true", 5), ("dpkg --remove tallymesh", 5), ("dpkg --purge tallymesh", 1)):
             host.run(command)
             assert host.run("ip route; ip -6 route").count("unreachable") == left
     finally:
