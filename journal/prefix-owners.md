@@ -35,6 +35,10 @@ Only the last was built. A withdrawal is compared only with the serials of the r
 A withdrawal goes to the owners of the longest prefix that holds the lost one, and to any router that gains a part of it. The old owner's new certificate has it too, which is the folder's memory while the prefix is nobody's. So the folder has no new file, and older ones open as they are.
 Routers that already had a part of it do not get it, or to remove one aggregate would change every certificate within it.
 
+**The old owner reloads first.** A tester found that an edge which had only learned the prefix then dropped its route, and sent by the host's default route until the new owner had reloaded.
+A withdrawal does not show whether the prefix is still in the mesh. To keep every withdrawn prefix routed would cut hosts off for good from one that has left it. So the old owner's certificate names the prefixes that took its place, and learning edges route those too.
+It changes again when they do.
+
 ## What it costs
 
 A withdrawal takes about 15 bytes, and each prefix its text and 2. They stay, since an old certificate never expires. If they do not all fit into 128 KiB, the oldest are left out, the prefixes within an aggregate before those, and `keygen` warns.

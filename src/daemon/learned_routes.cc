@@ -14,6 +14,7 @@
 #include "daemon/turns.h"
 #include "operator/files.h"
 #include "operator/key_files.h"
+#include "operator/mesh_routes.h"
 
 namespace tallymesh {
 namespace {
@@ -47,8 +48,13 @@ bool is_whole_mesh_in_reach(const Router& router) {
 
 }  // namespace
 
-std::vector<wire::Prefix> LearnedRoutes::Egress::prefixes() const {
-  return certificate ? wire::parse_prefixes(certificate->message().prefixes()) : wire::parse_prefixes(*saved);
+std::vector<wire::Prefix> LearnedRoutes::Egress::prefixes(std::span<const wire::Prefix> own) const {
+  if (!certificate) return wire::parse_prefixes(*saved);
+  const pb::Certificate says = certificate->message();
+  std::vector<wire::Prefix> all = wire::parse_prefixes(says.prefixes());
+  if (!says.successors().empty())
+    std::ranges::copy(routes_into_mesh(wire::parse_prefixes(says.successors()), own), std::back_inserter(all));
+  return all;
 }
 
 LearnedRoutes::LearnedRoutes(OwnRoutes& routes, const DaemonConfig& config)
@@ -58,7 +64,7 @@ LearnedRoutes::LearnedRoutes(OwnRoutes& routes, const DaemonConfig& config)
       first_review_(Instant::max()) {
   if (config.learn_routes) egresses_ = read_saved(file_);
   if (egresses_.empty()) return;
-  routes_.set_certified_to_others(prefixes_of_others(egresses_, self_));
+  routes_.set_certified_to_others(prefixes_of_others(egresses_, self_, {}));
   first_review_ = read_clock() + kTimeToFetchCertificates;
 }
 
@@ -73,8 +79,8 @@ void LearnedRoutes::poll(Instant now, const DaemonConfig& config, Router& router
   const bool is_all = routes_.awaits_all() && is_whole_mesh_in_reach(router);
   if (std::exchange(is_stale_, false) || is_all) {
     is_busy_ = is_unsaved_ = true;
-    asio::post(thread_, [this, is_all, egresses = egresses_] {
-      routes_.set_certified_to_others(prefixes_of_others(egresses, self_));
+    asio::post(thread_, [this, is_all, egresses = egresses_, own = certified_prefixes(config)] {
+      routes_.set_certified_to_others(prefixes_of_others(egresses, self_, own));
       if (is_all) routes_.on_all_known();
       is_busy_ = false;
     });
@@ -126,17 +132,18 @@ bool LearnedRoutes::is_gone(Router& router, RouterId id, Egress& egress) {
   return is_dead() || router.has_left(id);
 }
 
-std::vector<wire::Prefix> LearnedRoutes::prefixes_of_others(const Egresses& egresses, RouterId self) {
+std::vector<wire::Prefix> LearnedRoutes::prefixes_of_others(const Egresses& egresses, RouterId self,
+                                                            std::span<const wire::Prefix> own) {
   std::vector<wire::Prefix> certified;
   for (const auto& [id, egress] : egresses) {
-    if (id != self) std::ranges::copy(egress.prefixes(), std::back_inserter(certified));
+    if (id != self) std::ranges::copy(egress.prefixes(own), std::back_inserter(certified));
   }
   return certified;
 }
 
 std::vector<wire::Prefix> LearnedRoutes::saved_prefixes(const DaemonConfig& config) {
   const RouterId self = wire::Certificate::read(config.router.certificate).value_or(wire::Certificate()).id;
-  return prefixes_of_others(read_saved(learned_routes_file(config)), self);
+  return prefixes_of_others(read_saved(learned_routes_file(config)), self, {});
 }
 
 // A line for each router: its id, its certificate's serial and credential, and its prefixes.
@@ -158,15 +165,16 @@ LearnedRoutes::Egresses LearnedRoutes::read_saved(const std::filesystem::path& f
 }
 
 void LearnedRoutes::save(const DaemonConfig& config, const Egresses& egresses) try {
+  const std::vector<wire::Prefix> own = certified_prefixes(config);
   std::string text;
   for (const auto& [id, egress] : egresses) {
     text += std::to_string(number(id)) + " " + std::to_string(egress.serial);
     if (egress.credential) text += " " + word_for(*egress.credential);
-    for (const wire::Prefix& prefix : egress.prefixes()) text += " " + to_text(prefix);
+    for (const wire::Prefix& prefix : egress.prefixes(own)) text += " " + to_text(prefix);
     text += "\n";
   }
   text.empty() ? void(std::filesystem::remove(file_)) : write_file(file_, text, {.durable = true});
-  save_discards(config, prefixes_of_others(egresses, self_));
+  save_discards(config, prefixes_of_others(egresses, self_, own));
   has_save_failed_ = false;
 } catch (const std::system_error& error) {
   if (!has_save_failed_.exchange(true))

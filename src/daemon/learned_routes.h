@@ -35,12 +35,14 @@ class LearnedRoutes {
     std::shared_ptr<const std::vector<std::string>> saved;  // its prefixes, if an earlier run learned them
     bool is_in_doubt = false;                               // from a reload until the router is next in reach
 
-    std::vector<wire::Prefix> prefixes() const;
+    // With those that have moved on from it, as their routers may have yet to reload, but for this router's `own`.
+    std::vector<wire::Prefix> prefixes(std::span<const wire::Prefix> own) const;
   };
   using Egresses = std::map<RouterId, Egress>;
 
   static Egresses read_saved(const std::filesystem::path& file);
-  static std::vector<wire::Prefix> prefixes_of_others(const Egresses& egresses, RouterId self);
+  static std::vector<wire::Prefix> prefixes_of_others(const Egresses& egresses, RouterId self,
+                                                      std::span<const wire::Prefix> own);
   void save(const DaemonConfig& config, const Egresses& egresses);
   void learn(Router& router);
   void take(const Router& router, const std::shared_ptr<const wire::Certificate>& certificate);

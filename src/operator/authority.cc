@@ -43,6 +43,7 @@ pb::Certificate certificate_of(const CertificateTerms& terms) {
   certificate.set_next_id(terms.next_id);
   certificate.mutable_withdrawals()->Add(terms.withdrawals.begin(), terms.withdrawals.end());
   certificate.mutable_more_specifics()->Add(terms.more_specifics.begin(), terms.more_specifics.end());
+  certificate.mutable_successors()->Add(terms.successors.begin(), terms.successors.end());
   certificate.mutable_source_prefixes()->Add(terms.source_prefixes.begin(), terms.source_prefixes.end());
   if (!terms.prefixes.empty()) certificate.set_source_check(terms.source_check);
   return certificate;

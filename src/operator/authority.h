@@ -37,6 +37,7 @@ struct CertificateTerms {
   uint32_t next_id = 0;
   std::vector<pb::Certificate::Withdrawal> withdrawals{};
   std::vector<std::string> more_specifics{};
+  std::vector<std::string> successors{};
   std::vector<std::string> source_prefixes{};
   pb::Certificate::SourceCheck source_check = pb::Certificate::REPORT;
 };

@@ -22,6 +22,7 @@ std::string effect_on_others(const pb::Certificate& says) {
   std::string text;
   if (!says.source_prefixes().empty())
     text += fmt::format(", with source_prefixes [{}]", fmt::join(says.source_prefixes(), " "));
+  if (!says.successors().empty()) text += fmt::format(", keeping [{}] routed", fmt::join(says.successors(), " "));
   if (says.source_check() == pb::Certificate::ALLOW) text += ", with check_sources off";
   for (const auto& one : says.withdrawals())
     text += fmt::format(", taking [{}] from the router with id {}", fmt::join(one.prefixes(), " "), one.router());

@@ -39,7 +39,11 @@ class Room {
 class PrefixPlanner {
  public:
   PrefixPlanner(std::vector<MeshRouter>& routers, const KeyFolder::Certificates& issued, uint32_t serial)
-      : routers_(routers), issued_(issued), borne_(routers.size()), holes_(routers.size()) {
+      : routers_(routers),
+        issued_(issued),
+        borne_(routers.size()),
+        holes_(routers.size()),
+        successors_(routers.size()) {
     for (size_t place = 0; place < routers.size(); ++place) {
       places_[number(routers[place].terms.id)] = place;
       for (const wire::Prefix& prefix : prefixes_at(place)) {
@@ -55,7 +59,8 @@ class PrefixPlanner {
 
   PrefixPlan finish() && {
     for (size_t place = 0; place < routers_.size(); ++place) {
-      if (!fill(routers_[place].terms, borne_[place], holes_[place])) plan_.full.push_back(routers_[place].terms.name);
+      if (!fill(routers_[place].terms, borne_[place], holes_[place], successors_[place]))
+        plan_.full.push_back(routers_[place].terms.name);
     }
     return std::move(plan_);
   }
@@ -113,6 +118,7 @@ class PrefixPlanner {
     if (places_.contains(claim.first)) borne_[places_.at(claim.first)][claim] = since;
     const Holders* heirs = holders_of(prefix->address, prefix->length, true);
     for (const size_t place : heirs ? heirs->places : std::set<size_t>()) borne_[place][claim] = since;
+    if (heirs) note_successor(claim, wire::Prefix::covering(prefix->address, heirs->length));
     if (heirs && heirs->length == prefix->length) return;
     orphans_[*prefix].length = prefix->length;
     orphans_[*prefix].claims[claim] = since;
@@ -130,12 +136,21 @@ class PrefixPlanner {
       note_hole(prefix, text);
       orphans_.any_match(prefix.address, [&](const Orphans& orphans) {
         for (const auto& [claim, since] : orphans.claims) {
-          if (orphans.length < prefix.length && (!had.contains(text) || bore.contains(claim)))
-            borne_[place][claim] = since;
+          if (orphans.length >= prefix.length || (had.contains(text) && !bore.contains(claim))) continue;
+          borne_[place][claim] = since;
+          note_successor(claim, prefix);
         }
         return false;
       });
     }
+  }
+
+  // The former owner may reload first. An edge that has only learned the prefix would then stop routing it, and send
+  // its packets by the host's default route.
+  void note_successor(const Claim& claim, const wire::Prefix& prefix) {
+    const auto former = places_.find(claim.first);
+    if (former != places_.end() && !is_in_force({claim.first, to_text(prefix)}))
+      successors_[former->second].insert(to_text(prefix));
   }
 
   // A default route resolves no gateway, and so needs none.
@@ -148,7 +163,8 @@ class PrefixPlanner {
   }
 
   // The latest withdrawals come first, as the others' routers have had longer to reload. False unless all fits.
-  static bool fill(CertificateTerms& terms, const Withdrawn& borne, const std::set<std::string>& holes) {
+  static bool fill(CertificateTerms& terms, const Withdrawn& borne, const std::set<std::string>& holes,
+                   const std::set<std::string>& successors) {
     if (borne.empty() && holes.empty()) return true;
     std::map<std::pair<uint32_t, uint32_t>, std::vector<std::string>, std::greater<>> groups;
     for (const auto& [claim, since] : borne) groups[{since, claim.first}].push_back(claim.second);
@@ -167,6 +183,10 @@ class PrefixPlanner {
       if (!room.take(prefix)) return false;
       terms.more_specifics.push_back(prefix);
     }
+    for (const std::string& prefix : successors) {
+      if (!room.take(prefix)) return false;
+      terms.successors.push_back(prefix);
+    }
     return true;
   }
 
@@ -178,6 +198,7 @@ class PrefixPlanner {
   wire::PrefixTable<Orphans> orphans_;  // those of them that nobody has now
   std::vector<Withdrawn> borne_;        // by place
   std::vector<std::set<std::string>> holes_;
+  std::vector<std::set<std::string>> successors_;
   PrefixPlan plan_;
 };
 

@@ -12,8 +12,8 @@ struct PrefixPlan {
   std::vector<std::string> full;   // those whose certificates have no room for all of it
 };
 
-// Sets `withdrawals` and `more_specifics` in the routers' terms, which have their ids. Every certificate that changes
-// must get that `serial`.
+// Sets `withdrawals`, `more_specifics` and `successors` in the routers' terms, which have their ids. Every certificate
+// that changes must get that `serial`.
 PrefixPlan plan_prefixes(std::vector<MeshRouter>& routers, const KeyFolder::Certificates& issued, uint32_t serial);
 
 }  // namespace tallymesh

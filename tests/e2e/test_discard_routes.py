@@ -354,3 +354,26 @@ def test_a_null_route_keeps_bgps_next_hops_from_a_shorter_route(
     anycast.expect(a, BY_BGP.values(), "b")
     with contextlib.nullcontext() if is_guarded else known_bug("next-hop-falls-to-a-shorter-route"):
         assert seen == set()
+
+
+@pytest.mark.parametrize("successor", ["10.9.0.0/16", "10.9.0.0/24", "10.8.0.0/15"], ids=["same", "part", "wider"])
+def test_a_learned_prefix_that_moves_stays_routed_though_its_old_owner_reloads_first(
+    tmp_path: Path, successor: str
+) -> None:
+    with Mesh(tmp_path, {"a-b": 1, "b-c": 1}) as mesh:
+        edge, (a, b, c) = Edge(mesh), mesh
+        anycast = Anycast([b, c], "10.9.0.0/16")
+        del edge.settings["routes"]
+        edge.start()
+        await_next_look(mesh, "10.9.0.0/16")
+        b.prefixes.remove("10.9.0.0/16")
+        c.prefixes.append(successor)
+        await_next_look(mesh, "10.20.0.0/16")
+        await_next_look(mesh, "10.21.0.0/16")  # old routes go at the end of a look
+        assert edge.in_the_clear("10.9.0.7") == set()
+        assert c.ask("reload") == {}
+        anycast.expect(a, ["10.9.0.7"], "c")
+        c.prefixes.remove(successor)
+        await_next_look(mesh, "10.22.0.0/16")
+        assert c.ask("reload") == {}
+        eventually(lambda: edge.in_the_clear("10.9.0.7") == {"10.9.0.7"}, "a prefix that is nobody's to go")

@@ -8,7 +8,7 @@ namespace {
 
 bool is_of_others_prefixes(int field) {
   return field == pb::Certificate::kWithdrawalsFieldNumber || field == pb::Certificate::kMoreSpecificsFieldNumber ||
-         field == pb::Certificate::kSourcePrefixesFieldNumber;
+         field == pb::Certificate::kSourcePrefixesFieldNumber || field == pb::Certificate::kSuccessorsFieldNumber;
 }
 
 }  // namespace
