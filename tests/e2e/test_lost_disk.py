@@ -116,13 +116,14 @@ def drain_b(line: Line, heard_by: str) -> None:  # noqa: F811
         tally("drain", "--undo", *line.sockets(name))  # which returns once all is on its disk
 
 
-def give_b_a_new_key_and_disk(line: Line, catching_up: str = "", backup: Path | None = None) -> None:  # noqa: F811
+def give_b_a_new_key_and_disk(line: Line, catching_up: str = "", backup: Path | None = None,  # noqa: F811
+                              generation: int = 2) -> None:
     line.switch_off("b")
     shutil.rmtree(line.folder / "b/state")
     if backup:
         shutil.move(backup, line.folder / "b/state")
     tally("keygen", "--replace", "b", "--out", line.keys)
-    words = ["--file", line.keys / "pardons/b-2.pardon", "--keys", line.keys, "--despite-partition"]
+    words = ["--file", line.keys / f"pardons/b-{generation}.pardon", "--keys", line.keys, "--despite-partition"]
     if catching_up:
         pardon_but_for(catching_up, *words, *line.sockets(*"ac"))
     else:
@@ -173,6 +174,20 @@ def test_the_latest_drain_or_undo_outlasts_a_backup_and_a_new_key(
     assert line.status("b")["drain_lasts"] == (later == "--keep")
     assert ("under its earlier key" in (line.folder / "b/events.jsonl").read_text()) == (earlier != later)
     wait_until(is_stored_by_both)
+
+
+def test_it_outlasts_the_same_backup_under_one_more_key(line: Line) -> None:  # noqa: F811
+    line.bring_up("abc")
+    tally("drain", "--undo", *line.sockets("b"))
+    line.kill("b")
+    backups = [shutil.copytree(line.folder / "b/state", line.folder / name) for name in ("backup", "again")]
+    line.start("b")
+    line.await_seals("b")
+    tally("drain", "--keep", *line.sockets("b"))
+    for generation, backup in enumerate(backups, 2):
+        wait_until(lambda: line.status("b")["drains_stored_by"] == ["a", "c"])
+        give_b_a_new_key_and_disk(line, backup=backup, generation=generation)
+        assert line.status("b")["drain_lasts"]
 
 
 def test_a_drain_that_is_confirmed_outlasts_the_disk_and_a_loss_of_power_at_once(line: Line) -> None:  # noqa: F811

@@ -34,7 +34,7 @@ void Drains::claim() {
 
 void Drains::on_inventory(RouterId from, const pb::Inventory& inventory) {
   stored_.erase(from);
-  if (inventory.has_your_drains()) recall(from, inventory.your_drains());
+  if (inventory.has_your_drains()) recall(from, inventory.your_drains(), inventory.your_drains_generation());
   if (is_adopted_ || version_ == 0) return;
   heard_.insert(from);
   if (heard_.size() < links_.all().size()) return;
@@ -43,7 +43,7 @@ void Drains::on_inventory(RouterId from, const pb::Inventory& inventory) {
   advertise();
 }
 
-void Drains::recall(RouterId from, const pb::Signed& advertisement) {
+void Drains::recall(RouterId from, const pb::Signed& advertisement, uint32_t signed_under) {
   const auto says = wire::peek<pb::Advertisement>(advertisement);
   if (!says || says->drains_version() == 0 || BootId{says->boot()} == self_.boot) return;
   // A thief of the key could choose the highest, which no undo would outbid, not even under the next key.
@@ -54,12 +54,16 @@ void Drains::recall(RouterId from, const pb::Signed& advertisement) {
     if (std::cmp_less(kept.neighbors_size(), says->lasting_links())) kept.add_neighbors(id);
   }
   const uint32_t generation = self_.certificate.generation;
-  const bool is_later = says->drains_version() > found_version_;
+  // Versions begin again under a new key, so they are compared only under one.
+  const auto is_later = [&](uint32_t key) {
+    return found_generation_ == 0 || found_generation_ == key ? says->drains_version() > found_version_
+                                                              : key > found_generation_;
+  };
   if (wire::open<pb::Advertisement>(advertisement, self_.certificate.key)) {
-    if (!is_later && (found_generation_ == 0 || found_generation_ == generation)) return;
+    if (!is_later(generation)) return;
     kept.set_version(says->drains_version());  // the earlier key's could outbid all that this one says
   } else {
-    if (!is_later || !is_confirmed(from, kept)) return;
+    if (!is_later(signed_under) || !is_confirmed(from, kept)) return;
     if (kept.ByteSizeLong() > 0 || does_router_last_ || !neighbors_.empty())
       journal_.note("alarm", "it keeps the lasting drains that it had under its earlier key: see `tally show status`");
   }

@@ -33,7 +33,7 @@ class Drains {
   static constexpr size_t kMostLinks = 32;  // they must fit into an advertisement
 
  private:
-  void recall(RouterId from, const pb::Signed& advertisement);
+  void recall(RouterId from, const pb::Signed& advertisement, uint32_t signed_under);
   bool is_confirmed(RouterId from, const pb::KeptDrains& kept);
   void advertise();
   void take(const pb::KeptDrains& kept);

@@ -32,6 +32,7 @@ void NeighborsDrains::open(RouterId neighbor, pb::Inventory& inventory) {
   const auto one = kept_.find(neighbor);
   if (one == kept_.end()) return;
   *inventory.mutable_your_drains() = one->second.says.advertisement();
+  inventory.set_your_drains_generation(one->second.says.generation());
   untold_.insert(neighbor);
 }
 
