@@ -151,7 +151,7 @@ TEST_F(PrefixPlanTest, AFullCertificateIsNamedAndStillIssued) {
   std::vector<std::string> many;
   for (unsigned n = 0; n < 7000; ++n) many.push_back(fmt::format("20.{}.{}.0/24", n / 256, n % 256));
   run({{"b", many}, {"c", {}}});
-  EXPECT_THAT(run({{"b", {}}, {"c", many}}).full, ElementsAre("c"));
+  EXPECT_THAT(run({{"b", {}}, {"c", many}}).full, ElementsAre("b", "c"));
   EXPECT_THAT(run({{"b", {}}, {"c", many}}).updated, IsEmpty());
 }
 
