@@ -82,7 +82,8 @@ class Bird:
                         if proto != "own_{family}" then reject; bgp_local_pref = {preference}; accept; }}; }}; }}\n"""
         self.write()
         self.host.start("env", "-C", self.folder, "bird", "-f", "-c", "bird.conf", "-s", "bird.sock", **QUIET)
-        eventually((self.folder / "bird.sock").exists, "BIRD to start")
+        ask = f"cd {self.folder}; birdc -s bird.sock show status"  # the socket is there before BIRD listens
+        eventually(lambda: " ready." in self.host.run(ask, check=False), "BIRD to start")
 
     def write(self):
         text = self.fixed
