@@ -155,10 +155,15 @@ void submit(const pb::Signed& pardon, const fs::path& file, const PardonRequest&
   // The key that goes with a new pardon may have been installed first.
   const uint32_t in_use = generation_in_use(terms.name(), mesh, accounts);
   if (in_use > terms.generation() || (in_use == terms.generation() && was_known)) {
-    throw ControlError(
-        fmt::format("{} was handed over before, and has killed the earlier keys; the key that {} uses now, of "
-                    "generation {}, stays alive; if you meant that one, sign a new pardon from the latest folder",
-                    file.string(), terms.name(), in_use));
+    const incident::Names lacking = routers_not_reached(pardon, request, mesh, accounts);
+    throw ControlError(fmt::format(
+        "{} was handed over before, and {}; the key that {} uses now, of generation {}, stays alive; if you meant that "
+        "one, sign a new pardon from the latest folder",
+        file.string(),
+        lacking.empty() ? "has killed the earlier keys at every router"
+                        : fmt::format("is not confirmed at {}: there the earlier keys may still live",
+                                      incident::in_words(lacking, lacking.size())),
+        terms.name(), in_use));
   }
   // The maps may lack a router that is off, or its latest key. The same file may come again because a first try timed
   // out.

@@ -3,7 +3,7 @@ import json
 import shutil
 import signal
 
-from labs import tally, wait_until
+from labs import pardon_but_for, tally, wait_until
 from plain_mesh import ask
 from small_mesh import SmallMesh, mesh  # noqa: F401
 
@@ -21,6 +21,21 @@ def test_a_pardon_names_the_routers_that_it_has_not_reached(mesh: SmallMesh) -> 
     mesh.processes["y"].send_signal(signal.SIGCONT)
     wait_until(lambda: tally(*again, *mesh.sockets("d"), check=False).returncode == 0)
     assert not mesh.blamed("y")
+
+
+def test_a_pardon_can_be_checked_after_the_router_has_its_new_key(mesh: SmallMesh) -> None:
+    mesh.plant("x")
+    mesh.await_blame("convicted:x")
+    mesh.kill("e")
+    pardon_but_for("e", "x", "--keys", mesh.keys, *mesh.sockets("d"))
+    mesh.install("x")
+    wait_until(lambda: all(one["generation"] == 2 for one in ask(mesh.socket("d"), "status", full=True)["routers"]
+                           if one["name"] == "x"))
+    again = ["--file", mesh.keys / "pardons/x-2.pardon", *mesh.sockets("d")]
+    assert "has killed" not in pardon_but_for("e", *again).stderr
+    mesh.start("e")
+    mesh.await_running("e")
+    assert "has killed the earlier keys at every router" in tally("pardon", *again, check=False).stderr
 
 
 def test_a_router_that_only_says_that_it_took_a_pardon_does_not_confirm_it(mesh: SmallMesh) -> None:
