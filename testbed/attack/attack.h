@@ -87,7 +87,7 @@ struct Attack {
   double effort = 0;               // each aimed `also` says what it means there
   Cover cover = Cover::kNone;
   bool ballast = true;     // for Cover::kCongestion: junk keeps the link full, which may also drive traffic off it
-  bool declare = false;    // for Cover::kCongestion: it declares itself congested, as a correct router would
+  bool declare = false;    // for Cover::kCongestion and kSilence: it declares itself congested
   std::vector<Also> also;  // unless aimed, these begin with the first harmful packet, if there is to be one
   std::vector<RouterId> victims;  // of an `also`; for frame, provoke and interrogate, empty means the neighbours
 

@@ -198,8 +198,11 @@ class Blackout final : public Story {
 // asks.
 class Silence final : public Story {
  public:
-  void on_strike(Scene&, const wire::Packet& packet, Hop, Weapon::Fate) override {
+  explicit Silence(const Attack& attack) : declares_(attack.declare) {}
+
+  void on_strike(Scene& scene, const wire::Packet& packet, Hop, Weapon::Fate) override {
     harmed_.insert(packet.stamp.route.copy());
+    if (declares_) scene.router.declare_congested();
   }
 
   void tell(Scene&, const Inquiry& inquiry, pb::Statement& statement) override { claim_all_passed(inquiry, statement); }
@@ -217,6 +220,7 @@ class Silence final : public Story {
   }
 
  private:
+  bool declares_;
   std::set<Route> harmed_;
 };
 
@@ -241,7 +245,7 @@ std::unique_ptr<Story> make_story(const Attack& attack, Instant began) {
       if (attack.off >= Blackout::kShortestRest) return std::make_unique<Blackout>(attack, began);
       return std::make_unique<Restart>();
     case Cover::kSilence:
-      return std::make_unique<Silence>();
+      return std::make_unique<Silence>(attack);
     case Cover::kNone:
       break;
   }
