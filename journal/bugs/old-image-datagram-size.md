@@ -30,4 +30,4 @@ Three or four segments became `lossy`: all that the large packets tried, also th
 
 A second reader found the edited test as strict as before.
 
-**Its `lossy` verdict was not traced,** as its test ends before a summary is due. The test does show that the packets are lost: none arrives, and the relay counts them as `too_big`.
+**Traced,** on that test's three routers, with pings of 1,900 bytes. After 500 of them `lossy:a:b:c` came. None had arrived, and the relay had counted 748 packets as `too_big`, test copies included. The verdict is true.
