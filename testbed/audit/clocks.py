@@ -1,7 +1,7 @@
 """What docs/protocol.md says of clocks. A router seals epoch T at T + 20 s by its own clock, so its seals show that clock."""
 
 from epochs import DATING_ERROR_S
-from record import REST_OF_WAIT_S
+from record import DELTA_S, REST_OF_WAIT_S
 
 AGREEMENT_S = 0.4  # docs/protocol.md, "Clocks"
 WINDOW_S = 10  # long enough for several seals, of which the promptest is taken
@@ -40,11 +40,14 @@ def linked_routers_agree_on_the_time(run):
 
 
 def a_running_router_ignores_its_wall_clock(run):
+    """One that follows it shows that only after a whole wait, so a window that ends in a gap is longer."""
     for router in run.correct:
         for step in run.faults_of(router, ["clock_step"]):
             life = run.life_at(router, step.t)
-            before, after = lag(life, step.t - WINDOW_S, step.t), lag(life, step.t + 1, step.t + WINDOW_S)
+            end = step.t + WINDOW_S
+            end += REST_OF_WAIT_S if lag(life, end - DELTA_S, end) is None else 0
+            before, after = lag(life, step.t - WINDOW_S, step.t), lag(life, step.t + 1, end)
             if before is not None and after is not None:
-                latest = max(s["t"] for s in life.all("epoch") if s["t"] <= step.t + WINDOW_S)
+                latest = max(s["t"] for s in life.all("epoch") if s["t"] <= end)
                 moved = max(abs(after - before), abs(lag(life, latest, latest) - before))
                 yield None if moved <= AGREEMENT_S else f"{router}'s time moved {moved:.2f} s at {run.at(step.t)}"

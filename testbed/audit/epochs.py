@@ -78,6 +78,20 @@ def a_router_with_a_bad_disk_catches_up_before_it_seals_or_forwards(run):
                         yield None if covers(life.held(t), verdict) else problem
 
 
+def only_a_mesh_that_has_lost_every_mark_needs_the_operator(run):
+    """The lab begins a history whenever all of its routers ask for that, which would hide a restart that lost one."""
+    has_reboots = any(event.get("reboot") for event in run.scenario.get("events", []))
+
+    def may_have_lost_its_mark(router, t):
+        faults = [fault for fault in run.faults_of(router, ["crash", "power_loss", "clock_step"]) if fault.t <= t]
+        return any(fault.kind != "crash" or fault.disk != "kept" or has_reboots for fault in faults)
+
+    for life in run.all_lives():
+        words = [e["t"] for e in life.all("resumed") if e["t"] > run.start and e["detail"].startswith("by the operator, with")]
+        needless = [t for t in words if not all(may_have_lost_its_mark(router, t) for router in run.correct)]
+        yield f"{life.router} was resumed at {run.at(needless[0])}" if needless else None
+
+
 def settled_seals(run, calm_after_s=DELTA_S):
     """The seals of routers to which nothing has happened for a while, so that every record that they hold counts."""
     for life in run.all_lives():

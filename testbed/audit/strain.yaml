@@ -21,5 +21,5 @@ events:
   - {at_s: 88, attack: {routers: [{stream: core, hop: 1}], action: drop, rate: 0.02, customer: core, cover: lie}}
   - at_s: 112
     clock_step:
-      by_ms: -10000
+      by_ms: -27000
       routers: [a0, b0, c0, d0, a1, b1, c1, d1, a2, b2, c2, d2, a3, b3, c3, d3, a4, b4, c4, d4, a5, b5, c5, d5]

@@ -193,6 +193,8 @@ DOCTORED = [
     ("sealed twice", lambda r: r.change("b", "epoch", 54, 54, epoch=START + 9)),
     ("agree on the time", lambda r: r.shift_clock("c", 57, -0.6)),
     ("ignores its wall clock", lambda r: r.shift_clock("a", 87, 0.6)),
+    ("ignores its wall clock", lambda r: (r.erase("a", "epoch", 86, 106), r.shift_clock("a", 107, 0.6))),
+    ("needs the operator", lambda r: r.add("a", 60, "resumed", detail="by the operator, with 4 of 4 routers")),
     ("ignores its wall clock", lambda r: r.shift_clock("a", 87, -0.6)),
     ("honest faults are only", lambda r: (r.starve("b", 60, 66), r.learn("a", 70, {"id": "lossy:a:b", "routers": ["a", "b"]}))),
     ("no outage outlasts", lambda r: (r.starve("a", 60, 80), r.deliver(range(68, 72), delivered=0))),

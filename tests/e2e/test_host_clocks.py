@@ -91,9 +91,9 @@ def test_a_verdicts_dates_stay_when_the_mesh_steps_also_under_an_open_page(
             return [one["from"] for one in json.loads(fetch(address, "/view.json", 120))["verdicts"]]
 
         wait_until(lambda: dates_on_the_page() == [pytest.approx(began, abs=HOUR / 2)])
+        dates = dates_on_the_page()
         for name in NAMES:
             mesh.machine(name).set_clock(-HOUR, synchronised=True)
-        dates = dates_on_the_page()
         wait_until(lambda: all(mesh.status(name)["mesh_time"] < began - HOUR / 2 for name in NAMES))
         stepped = time.time()
         wait_until(lambda: json.loads(fetch(address, "/view.json", 120))["end"] > stepped)
@@ -126,6 +126,7 @@ def test_a_host_that_reboots_an_hour_behind_takes_the_time_of_the_mesh(line: Lin
     rebooted = time.time()
     line.start("b")
     wait_until(lambda: line.status("b")["mesh_time"] > rebooted and line.status("b")["needs_resume_for_clock"])
-    assert line.status("b")["sealed_epoch"] == 0
+    waiting = line.status("b")
+    assert (waiting["state"], waiting["sealed_epoch"], waiting["seals_from"]) == ("catching_up", 0, 0)
     line.machine("b").set_clock(synchronised=True)
     wait_until(lambda: all(line.status(name)["sealed_epoch"] > rebooted for name in "abc"))

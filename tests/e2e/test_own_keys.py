@@ -221,6 +221,7 @@ def wipe_a_after_a_rotation_with_a_gap(laptop: Laptop) -> None:
     wiped.start()
     eventually(lambda: any("neither seals nor answers: it refused" in text for text in alarms_of(wiped)), "an alarm")
     assert (wiped.status()["state"], wiped.status()["sealed_epoch"]) == ("catching_up", 0)
+    assert wiped.status()["seals_from"] == 0
 
 
 def test_a_wiped_router_does_not_run_without_a_conviction_that_the_rotation_has_left_out(laptop: Laptop) -> None:

@@ -68,6 +68,7 @@ class Line(SmallMesh):
         for name in names:
             status: dict[str, Any] = self.status(name)
             assert (status["state"], status["sealed_epoch"], status["waits_for"]) == ("catching_up", 0, [missing])
+            assert status["seals_from"] == 0
         return status
 
 

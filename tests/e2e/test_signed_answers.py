@@ -9,7 +9,7 @@ from typing import Any
 
 import pytest
 import small_mesh
-from labs import tally, wait_until
+from labs import pardon_but_for, tally, wait_until
 from plain_mesh import ask
 from small_mesh import Signer, SmallMesh, forge, mesh, pb  # noqa: F401
 from test_page import page  # noqa: F401
@@ -204,7 +204,7 @@ def test_f_liars_and_one_router_that_is_cut_off_do_not_pass_a_pardoned_convictio
     mesh.await_blame("convicted:x", at="abcde")
     evidence = bytes.fromhex(ask(mesh.socket("a"), "evidence", id="convicted:x")["evidence"])
     mesh.kill("y")  # as if it held the pardon back from e, and passed on the queries
-    assert tally("pardon", "x", "--keys", mesh.keys, *mesh.sockets("d"), check=False).returncode == 3
+    pardon_but_for("e and y", "x", "--keys", mesh.keys, *mesh.sockets("d"))
     mesh.await_blame()
     keep_only_the_public_key(mesh, monkeypatch)
 

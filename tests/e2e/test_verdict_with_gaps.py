@@ -21,7 +21,9 @@ def sockets(mesh):
 
 def test_it_is_explained_exported_verified_and_pardoned(mesh, sockets, tmp_path):
     assert "one of a and c is faulty" in " ".join(tally("explain", *sockets, check=False).stdout.split())
-    assert f"All 3 routers heard exclude the same: {GAPS}." in tally("agree", *sockets, check=False).stdout
+    said = tally("agree", *sockets, check=False)
+    assert said.returncode == 1 and f"All 3 routers heard exclude the same: {GAPS}." in said.stdout
+    assert "Not asked: 4 of the mesh's routers" in said.stdout
     tally("evidence", "export", "accused_a___c", "--out", tmp_path, *sockets)  # as `explain` advises
     exported = tmp_path / "accused_a___c.evidence"
     verify = [BIN / "tally-verify", "--json", "--key", mesh.keys / "operator.pub"]

@@ -124,7 +124,7 @@ TEST(AMeshThatGoesBackInTime, SealsNoEpochAgainThatOneRouterRemembers) {
   std::map<Epoch, std::set<double>> times;
   for (const scenario::EventRow& row : outcome.events("epoch")) times[row.event.epoch()].insert(row.t);
   for (const auto& [epoch, sealed] : times) EXPECT_LT(*sealed.rbegin() - *sealed.begin(), 1) << epoch;
-  EXPECT_GE(outcome.epochs_sealed_since(72), 6);
+  EXPECT_GE(outcome.epochs_sealed_since(55), 23) << "it is past them at second 49";
 }
 
 // The rogue r6 puts the segment from r7 to r11 so far along a route that stamps may be 3 s ahead. Its long links and

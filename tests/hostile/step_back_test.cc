@@ -56,7 +56,7 @@ TEST(AMeshThatGoesBackBeforeItsFirstProofAndKeepsOneDisk, SealsNoEpochAgain) {
   scenario.protocol.requires_ntp = false;
   const Outcome outcome = play(scenario, kAgreement);
   EXPECT_EQ(epochs_sealed_at_two_times(outcome), 0);
-  EXPECT_GT(outcome.epochs_sealed_since(77), 0);
+  EXPECT_GT(outcome.epochs_sealed_since(60), 17) << "it is past them at second 52";
 }
 
 // How often the routers, all together, sealed the epoch that they sealed most often.

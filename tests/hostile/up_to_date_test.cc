@@ -154,7 +154,7 @@ class AnOldDiskBesideARestartedRouter : public testing::Test {
 TEST_F(AnOldDiskBesideARestartedRouter, GoesOnSealingIfItHasLostNothing) {
   come_back(false);
   ASSERT_EQ(yard.running("d"), "d");
-  known_bug("waits-for-the-operator", [&] { EXPECT_GT(yard['c'].seals, 0); });
+  known_bug("waits-for-the-operator", [&] { EXPECT_GT(yard.status('c').seals_from(), 0); });
 }
 
 TEST_F(AnOldDiskBesideARestartedRouter, SealsNothingUntilItHasTheConvictionThatItLost) {

@@ -435,6 +435,9 @@ def catches_up_before_it_votes(r):
             fresh = {each["router"] for each in r.lives if each["disk"] != "kept" and abs(each["t"] - life["t"]) < 1}
             others = {other["excluded"] for other in all_seals[event["epoch"]] if other["by"] not in fresh}
             yield not others or event["excluded"] in others, f"{router}, with its {life['disk']} disk, sealed {event['epoch']} unlike all who had kept theirs"
+    for request in r.requests("without history"):
+        begun = [status["seals_from"] for status in answer(request, "status") or []]
+        yield begun == [0], f"{request['routers'][0]}, with its empty disk, seals from {begun} at {r.when(request['t'])}"
 
 
 @promise(27)
@@ -450,7 +453,8 @@ def catches_up_before_it_answers(r):
 @promise(28)
 def confirmed_pardon_lasts(r):
     for request in r.requests("alone after pardon"):
-        held, confirmed = loaded(r, request), "1 of 1 routers took the pardon" in r.requests("pardon")[0]["out"]
+        held, pardon = loaded(r, request), r.requests("pardon")[0]
+        confirmed = pardon["status"] == 3 and "1 of 1 routers took the pardon" in pardon["out"]  # the others are cut off
         yield confirmed and bool(held) and f"convicted:{request['pardoned']}" not in held, f"{request['routers'][0]} holds {held}"
 
 

@@ -318,6 +318,8 @@ def amnesia(m):
     with m.partition("z", "q4"):
         hold(m.crashed("z", "q4", disk="empty"), 0.5)
         time.sleep(12)
+        for router in ("z", "q4"):  # the conviction comes before a seal would be due, and voids it
+            m.ask("without history", [router], "show", "status", "--json")
     finish(m, 40)
 
 
