@@ -58,5 +58,6 @@ And the size [goes stale](stale-mesh-size.md).
 
 **The argument, checked.** It stands, as a conflict between promises. For forwarding, the three steps above are sound: the pair has no input that names the verdict, and promise 5 wants its link up.
 For the seals, this page called it a trade-off. But any wait must also hold up an empty disk beside a kept one, behind a cut where nothing was missed, and the check of promise 18 demands seals of that router. So each such fix breaks a promise.
+That makes this half a decision, and no proof: promise 18 already gives way for empty disks alone and for hosts without NTP.
 A wait for a quorum would not end it either, as the verdict may be on the smaller side. And the seal is true: it says what that router and its side obey.
 `test_whole_answers.py -k has_run_on` asserts that the seals are equal and the status is 3. `test_behind.py -k gives_no_verdicts` has empty disks alone.

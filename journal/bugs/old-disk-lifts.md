@@ -28,7 +28,7 @@ To wait for most of the mesh would end it, but for a verdict that only a minorit
 **A second reader** saw the tests of the last fix fail without it. The edited tests fill every slot, and so reach the same evictions as before.
 
 **The argument, checked.** It stands, but had a gap. "Something must go" does not say why it is the one standing verdict, when in the test all that outranks it is lifted. Could a lifting go in its place?
-A lifting must be remembered, or a liar replays its verdict for ever. With bounded storage, routers must then refuse some versions by rank alone, and an author that has forgotten cannot rank its new ones below the old.
+A lifting must be remembered, or a liar replays its verdict for ever. With bounded storage, routers must then refuse some versions by rank alone, and an author that has forgotten does not know which branch holds the standing verdict. If new branches ranked lowest, a new verdict would fall instead.
 A router that already holds the old verdict could keep it. But one that gets it later cannot tell it from a replay, so the two would differ for good, against promise 4. Nor can the author tell, if it is handed back.
 To widen what is evicted to the author's link would call a sound link `lossy` for a crash. More branches only raise the four.
 The expected failure now also asserts that nothing takes the verdict's place, and that it stands when it is given again.
