@@ -77,12 +77,12 @@ TEST(OneCutOfOneWayOfASatelliteLink, GivesNoVerdict) {
     EXPECT_THAT(verdicts_after_one_cut(delay_ms), IsEmpty()) << delay_ms;
 }
 
-// A new session gives its datagrams up before their receipts can come, so the link fails twice more.
+// The next session must not give its first datagrams up before their receipts can come.
 TEST(OneCutOfOneWayOfALinkOf700Ms, GivesNoVerdict) {
   const scenario::Scenario scenario = over_a_link_of(700, 200, "{at_s: 8, cut: [[a, b]], one_way: true, for_s: 4}");
   const Outcome outcome(sim::Simulation(scenario).finish());
-  EXPECT_THAT(outcome.verdicts(), testing::IsSubsetOf({"unstable:a:b"}));
-  known_bug("long-link-one-cut", [&] { EXPECT_THAT(outcome.verdicts(), IsEmpty()); });
+  EXPECT_THAT(outcome.verdicts(), IsEmpty());
+  for (const int delay_ms : {600, 650, 700}) EXPECT_THAT(verdicts_after_one_cut(delay_ms), IsEmpty()) << delay_ms;
 }
 
 // The news has to travel back to the judge, and the packets that are lost left it as much earlier.

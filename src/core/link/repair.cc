@@ -53,6 +53,7 @@ Instant Outbox::receipt_due(uint64_t below) const {
 std::optional<Progress> Outbox::on_receipt(Instant now, const wire::Receipt& receipt, Duration by_clocks) {
   const uint64_t covered = receipt.gaps.empty() ? receipt.next : receipt.gaps[0].from;
   if (receipt.next > next() || !cover(covered, receipt.sum)) return std::nullopt;
+  if (!measured_) suppose(by_clocks);
   Progress progress;
   if (receipt.next > receipted_ && !receipt.gaps.contains(receipt.next - 1)) {
     const Flight& last = flight(receipt.next - 1);
@@ -160,6 +161,17 @@ void Outbox::raise_floor() {
   INVARIANT(receipted_ <= next() && (bytes_ == 0 || !flights_.empty()));
 }
 
+// Until the first sample. What is given up before its receipt can come gives none, so on a long way none might follow.
+void Outbox::suppose(Duration by_clocks) {
+  if (by_clocks <= limits::kLate) return;
+  round_trip_ = std::min(by_clocks, kLongestRoundTrip);
+  expect_samples_of(round_trip_);
+}
+
+void Outbox::expect_samples_of(Duration sample) {
+  longest_sample_ = std::clamp<Duration>(sample + sample / 4, limits::kLate, kLongestRoundTrip);
+}
+
 // RFC 6298.
 void Outbox::measure(Duration sample) {
   too_early_ = 0;
@@ -179,7 +191,7 @@ void Outbox::measure_anew(Duration at_most, Duration by_clocks) {
   const Duration sample = std::min({at_most, by_clocks, kLongestRoundTrip});
   too_early_ = sample > round_trip_ + 3 * variation_ + spread_ + kSlack ? too_early_ + 1 : 0;
   if (too_early_ < (measured_ ? kTooEarly : 1)) return;
-  longest_sample_ = std::clamp<Duration>(sample + sample / 4, limits::kLate, kLongestRoundTrip);
+  expect_samples_of(sample);
   round_trip_ = sample;
   measure(sample);
 }

@@ -91,6 +91,8 @@ class Outbox {
   bool cover(uint64_t below, uint32_t their_sum);
   void settle(uint64_t number);
   void raise_floor();
+  void suppose(Duration by_clocks);
+  void expect_samples_of(Duration sample);
   void measure(Duration sample);
   void measure_anew(Duration at_most, Duration by_clocks);
   void count_received(Instant now, uint16_t received, Progress& progress);
