@@ -38,7 +38,7 @@ Another read the queues, and found no way to keep one from its turn.
 ## The bound
 
 The census has room for 262,144 segments and 16 times as many intervals of them: under 1 GiB, without the sampled fingerprints, which grow by 4 bytes for each packet and segment.
-When it is full, a packet that needs more room is not counted. One that would leave is dropped, as `too_many_segments`. One that has arrived reads as lost. Segments that are there go on being judged.
+When it is full, a packet that needs more room is not counted. It is dropped, as `too_many_segments` ([at first only if it would leave](#uncounted-means-dropped)). Segments that are there go on being judged.
 The tables of overflows (for each interval) and of floors take 524,288 segments that pass through. Beyond that a drop is not pleaded, and a packet is not kept. Those two take at most another 0.5 GB, by calculation.
 
 This is the budget that was taken out above, with two differences. It is one for the whole router, and it lies beyond the 244,000 segments that Harrowgate's largest hub can have at `k` = 2, so nothing changes there.
@@ -72,3 +72,12 @@ But both count only the structures. With 200,000 packets a second on 262,144 seg
 
 **Traced,** by reading `ARouterWithAFullCensus`. Where the full router is inside the segment, the 100 packets of each interval are dropped there, and the verdict is true. Where it is the segment's far end and the packets' egress, they are delivered and not counted:
 that segment has lost nothing, and is `lossy` all the same. The test demands that, by the rule that a full table never reads as fine. The other ways are in the table above, and each lets a dropper go unseen.
+
+## Uncounted means dropped
+
+The far end now drops a packet that it has no room to count, as `too_many_segments`, whether it is the egress or would pass the packet on. That was already the rule for the segments that begin at a router.
+So what reads as lost for want of room is lost, and the verdict is true. It moves the traffic to a way that is audited, and no dropper gains anything, since the counts are the same as before.
+
+**Test.** `AnEgressWithAFullCensus.DeliversNothingThatReadsAsLost` has a real forwarder at the far end. Without the fix it delivers all 600 packets, and the segment is `lossy`. A second test shows that a segment which it already has loses nothing.
+
+**Cost.** A full hub's own customers lose the packets that come on new routes, where they got them until the false verdict. Routers that are not full are unchanged.

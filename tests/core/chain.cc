@@ -104,7 +104,7 @@ void Chain::carry(Bytes frame, size_t first, size_t last, wire::Marks marks) {
   for (size_t position = first; position <= last; ++position) {
     Auditor& auditor = nodes_.at(position)->auditor;
     auditor.log.took(packet.stamp.route[position == 0 ? 0 : position - 1], packet);
-    if (position > 0) auditor.census.on_arrival(packet, position, marks);
+    if (position > 0 && !auditor.census.on_arrival(packet, position, marks).has_room) return;
     if (position + 1 == nodes_.size() || !auditor.census.on_departure(packet, position, false, marks)) return;
     if (packet.stamp.traffic_class() == wire::Class::kProtected) auditor.floors.add(packet, position);
   }

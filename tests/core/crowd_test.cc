@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "core/chain.h"
+#include "forward/forwarder.h"
 #include "known_bug.h"
 
 namespace tallymesh::audit {
@@ -217,6 +218,53 @@ TEST_P(ARouterWithAFullCensus, IsNotBlamedAndWhatItCouldNotCountReadsAsLost) {
 }
 
 INSTANTIATE_TEST_SUITE_P(AtEachPlace, ARouterWithAFullCensus, testing::Range<size_t>(0, 4));
+
+// Router c of a, b, c has a real forwarder. So a verdict on that segment is true only if c delivers less than a sent.
+class AnEgressWithAFullCensus : public testing::Test {
+ protected:
+  void send_for_six_intervals(tally::Census::Room room) {
+    egress_.auditor.census.set_room(room);
+    for (int packets = 0; packets < 600; ++packets) {
+      Buffer frame;
+      wire::Stamp::put(frame, chain_.whole(), wire::run_id(1, wire::Class::kOrdinary), packets,
+                       wire::stamp_time(chain_.clock.mesh()));
+      chain_[0]
+          .auditor.context.keys.key_for(RouterId{2})
+          ->seal(frame, Buffer(50, 0x45), wire::Sealed::kReal, BootId{1});
+      chain_.carry(frame, 0, 1);
+      forwarder_.on_frame(RouterId{1}, frame, {});
+      if (packets % 100 == 99) chain_.wait(limits::kSummaryInterval);
+    }
+    chain_.wait(30s);
+  }
+
+  Chain chain_{3};
+  Chain::Node& egress_ = chain_[2];
+  steer::Steering steering_{egress_.self, chain_.clock, egress_.random, egress_.table, {}};
+  forward::Customers customers_;
+  int delivered_ = 0;
+  forward::Forwarder forwarder_{egress_.auditor,
+                                steering_,
+                                egress_.table,
+                                customers_,
+                                {chain_.topology, {}, {}, {}, [](auto&) { return false; }},
+                                1400,
+                                0,
+                                [this](auto&&...) { ++delivered_; }};
+};
+
+TEST_F(AnEgressWithAFullCensus, DeliversNothingThatReadsAsLost) {
+  send_for_six_intervals({0, 0});
+  EXPECT_THAT(chain_[0].verdicts(), ElementsAre("lossy:a:b:c"));
+  EXPECT_EQ(delivered_, 0);
+  EXPECT_EQ(egress_.counters.drops[static_cast<size_t>(Drop::kTooManySegments)], 600);
+}
+
+TEST_F(AnEgressWithAFullCensus, StillDeliversAndCountsForASegmentThatItHas) {
+  send_for_six_intervals({.segments = 1});
+  EXPECT_THAT(chain_[0].verdicts(), IsEmpty());
+  EXPECT_EQ(delivered_, 600);
+}
 
 // Five routers each ask five times a second about packets to or from a. Returns how many questions a second reach b.
 double questions_that_meet(pb::Question question, bool does_a_answer = true) {
