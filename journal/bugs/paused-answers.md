@@ -1,7 +1,7 @@
 # paused-answers: a router that resumed from a pause answered before it had caught up
 
-**State:** partly fixed; the rest was not reached.
-**Known issue:** A router whose clock stood still while its machine was paused calls itself `running`, with its old verdicts, in its own status and metrics until it has met its neighbours again, which takes about a second. Meanwhile `tally` says that its answers about the mesh may be behind.
+**State:** partly fixed; the rest is impossible.
+**Known issue:** A router whose clock stood still while its machine was paused calls itself `running`, with its old verdicts, until it has met its neighbours again, which takes about a second. Its status and metrics are dated before the pause, but a reader who ignores that date takes them for the present. Meanwhile `tally` says that its answers about the mesh may be behind.
 
 **How it showed.** Found by a tester. A router was stopped while another was convicted, and asked as it resumed. It said "Nothing is excluded.", and a pardon that was signed through it lifted that conviction everywhere, without a word.
 
@@ -51,3 +51,20 @@ See `ARouterThatResumes.GetsTooFewSignersForWhatItHeldWhileItsClockStoodStill` a
 **The argument, tried.** **The proof fails, so this stays a known issue.** Its first sentence is true, but no promise has a status or a scrape answered at once. The question is itself an input: the router could call the roll first, and say that it may be behind if nobody answers.
 The trial above did that for commands, and it mended the router that stood still alone. For several together it takes a canvass. Both were put aside for time and signatures, which is no proof.
 The harm is small: the status has `mesh_time` and the metrics `tallymesh_sealed_epoch`, and both show the old time.
+
+## Fifth fix: as of when
+
+A status speaks of its `mesh_time`. The metrics had no such date, since the sealed epoch lags by 20 s and stops for other reasons. They now have `tallymesh_as_of_timestamp_seconds`, and the manual says what both mean.
+The date comes from the clock that stood still, so what the router says is true of it, however many stood still together. It costs no message and no wait.
+
+**Test.** `ARouterWhoseClockStoodStill.*` shows that the date stays before the pause for as long as the missed record is lacking, alone and with a neighbour. That held before too. `test_host_clocks.py -k which_mesh_time` fails without the metric.
+
+**Why no roll call mends the rest.** This has not had a second reader. Let a question make router R send whatever it likes, and let G be the routers whose answers it needs before it says `running`. Compare two runs.
+
+1. Nobody was paused. The routers that border on G have just died, or are slow.
+2. All of G stood still, with their clocks. The others went on, made a verdict, and gave up their sessions with G.
+
+Until a message from outside G arrives, all in G have the same inputs in both, the question included, and the second run can hold that message back for as long as the first. So R says the same in both, and in the second `running` is out of date.
+R must therefore need an answer from outside every group that may stand still together. If that can be any minority, as on one hypervisor, every status and scrape has to hear from half of the mesh.
+That breaks the rule that what a router pays does not grow with the mesh: 640 routers that are each scraped every 15 s would need 14,000 signed answers a second. And the smaller side of a partition, which must go on sealing, could never call itself `running`.
+A roll call of the neighbours mends only the router that stood still alone, and for that it must wait for each silent one, or trust the first that answers. So `IsCatchingUpThoughItsClockStoodStill`, which ignores the date, stays an expected failure.

@@ -5,10 +5,11 @@ import re
 import subprocess
 import sys
 import time
-from contextlib import ExitStack
+from contextlib import ExitStack, closing
 from pathlib import Path
 
 import pytest
+from known_mesh import KnownMesh
 from labs import BIN, wait_until
 from plain_mesh import Machine, ask
 from small_mesh import NAMES, SmallMesh, mesh  # noqa: F401
@@ -130,3 +131,11 @@ def test_a_host_that_reboots_an_hour_behind_takes_the_time_of_the_mesh(line: Lin
     assert (waiting["state"], waiting["sealed_epoch"], waiting["seals_from"]) == ("catching_up", 0, 0)
     line.machine("b").set_clock(synchronised=True)
     wait_until(lambda: all(line.status(name)["sealed_epoch"] > rebooted for name in "abc"))
+
+
+def test_the_metrics_say_of_which_mesh_time_they_speak(tmp_path: Path) -> None:
+    with closing(KnownMesh(tmp_path, 7)) as known:
+        before = known.status("a")["mesh_time"]
+        page = fetch(known.listeners["a"]["metrics"], "/metrics", 60).decode()
+        [as_of] = re.findall(r"^tallymesh_as_of_timestamp_seconds (.+)", page, re.M)
+        assert before <= float(as_of) <= known.status("a")["mesh_time"]

@@ -130,6 +130,22 @@ TEST_F(AMuster, IsCalledOnlyWhenAllWillAnswerItEvenAfterARestart) {
   }
 }
 
+// What it says is true of the time that it gives, however many stood still with it and wherever it sets its clock.
+class ARouterWhoseClockStoodStill : public ARouterThatResumes,
+                                    public testing::WithParamInterface<std::vector<uint16_t>> {};
+INSTANTIATE_TEST_SUITE_P(AloneOrNot, ARouterWhoseClockStoodStill,
+                         testing::Values(std::vector<uint16_t>{2}, std::vector<uint16_t>{1, 2}));
+
+TEST_P(ARouterWhoseClockStoodStill, DatesItsStatusNoLaterThanARecordThatItLacksMayTakeToCome) {
+  pause(GetParam(), 8s);
+  const double due = seconds((Row::kDawn + 5s + limits::kDelta * 1s).time_since_epoch());
+  for (Duration since{}; last().pardons().empty(); since += kPollPeriod) {
+    ASSERT_LT(since, 5s);
+    ASSERT_LT(last().status(Router::Detail::kBrief).mesh_time(), due);
+    row_.run(kPollPeriod);
+  }
+}
+
 TEST_F(ARouterThatResumes, IsCatchingUpThoughItsClockStoodStill) {
   pause({2}, 8s);
   known_bug("paused-answers", [&] { EXPECT_EQ(wrong_answers(), 0); });
