@@ -34,6 +34,7 @@ Only the chosen one was built. An [earlier quorum](bugs/liar-withholds-the-pardo
 ## What failed
 
 - To keep a liar from showing one verdict twice, ids were compared without their namesakes' numbers. Two true convictions of namesakes then counted as one, with status 3. Evidence now tells them apart.
+- The tool gave up after 1 s without a signature, which had been ample for the nearest. A healthy mesh with a link of 600 ms in its middle then always gave status 3. The asker now tells the tool the longest round trip on its map, and the tool adds that, up to 4 s. A longer fixed wait would have slowed every answer beside a silent router.
 - The pardoned router was itself named as not reached, if only the folder had its certificate.
 - `tally pardon` reports a conviction that fell with the key, unless a router's story said that it had ended before. Once the ledger's dates came with the events, a conviction that was logged and not yet held read like that, and the test of that report failed. The earlier pardons now decide.
 - `explain --customer` at first needed every router. But the manual says to ask the ingress, and the answer says whose word it is, so that was undone.

@@ -183,7 +183,10 @@ Json canvass(const CommandTarget& target, const Json& request) {
     const wire::Canvassed::Answer& one = result->answers[next];
     answers.push_back({{"holding", hex(one.envelope)}, {"certificate", hex(one.certificate)}});
   }
-  return {{"query", to_hex(as_bytes(result->query))}, {"asked", result->asked}, {"answers", answers}};
+  return {{"query", to_hex(as_bytes(result->query))},
+          {"asked", result->asked},
+          {"round_trip_ms", result->round_trip / 1ms},
+          {"answers", answers}};
 }
 
 enum class CommandKind {

@@ -14,6 +14,7 @@ namespace tallymesh::incident {
 namespace {
 
 constexpr Duration kWaitForAnswers = 1s;     // since the query left, or the last came
+constexpr Duration kLongestRoundTrip = 4s;   // which is added to that: a router forgets a query after 5 s
 constexpr Duration kWaitForTheLast = 200ms;  // then most of them will do, at the first try
 constexpr Duration kQuerySpacing = 500ms;    // at a router that is asked all the time
 constexpr size_t kMostQueries = 8;           // that a router sends at once
@@ -153,11 +154,13 @@ struct Signatures::Question {
   std::optional<std::chrono::steady_clock::time_point> news;  // that it has left, or of an answer
   size_t asked = 0;
   size_t answers = 0;
+  Duration round_trip{};
 
   bool is_answered() const { return news && answers >= asked; }
   bool has_had_its_time(Wait wait) const {
     const bool will_do = wait == Wait::kForMost && 2 * answers > asked;
-    return news && std::chrono::steady_clock::now() - *news > (will_do ? kWaitForTheLast : kWaitForAnswers);
+    return news &&
+           std::chrono::steady_clock::now() - *news > (will_do ? kWaitForTheLast : kWaitForAnswers + round_trip);
   }
 };
 
@@ -220,7 +223,8 @@ bool Signatures::ask(const ControlClient& client, const std::vector<Query>& quer
     std::this_thread::sleep_for(pause);
     std::erase_if(open, [&](Question& question) {
       const size_t answers = question.answers;
-      const bool is_overdue = std::chrono::steady_clock::now() > (question.news ? ends_by : leaves_by);
+      const bool is_overdue =
+          std::chrono::steady_clock::now() > (question.news ? ends_by + question.round_trip : leaves_by);
       const bool was_quiet = question.has_had_its_time(wait);
       read_on(client, question, accounts.scrutiny->key);
       const bool is_last = is_overdue || (was_quiet && question.answers == answers);
@@ -238,6 +242,7 @@ void Signatures::read_on(const ControlClient& client, Question& question, const 
   if (!reply.contains("query")) return;
   if (!question.news) question.news = std::chrono::steady_clock::now();
   question.asked = reply.at("asked");
+  question.round_trip = std::min<Duration>(reply.value("round_trip_ms", uint32_t{0}) * 1ms, kLongestRoundTrip);
   const std::string bytes = from_hex(reply.at("query").get<std::string>()).value_or("");
   const auto query = wire::read_query(as_bytes(bytes));
   if (!query || std::ranges::count(query->challenges(), question.challenge) == 0)

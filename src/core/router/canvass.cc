@@ -2,6 +2,7 @@
 
 #include <queue>
 
+#include "routing/long_routes.h"
 #include "wire/packet.h"
 
 namespace tallymesh {
@@ -161,6 +162,7 @@ void Canvass::begin(Round& round) {
   const std::string& query = round.result.query = round.query.SerializeAsString();
   round.digest = as_text(crypto::sha256(as_bytes(query)));
   for (const Route& route : routes_to(round.signers)) {
+    round.result.round_trip = std::max(round.result.round_trip, 2 * routing::wire_time(context_.topology, route));
     if (++round.result.asked > few()) {
       round.unsent.push_back(route);
     } else if (route.size() > 1) {

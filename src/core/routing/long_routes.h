@@ -21,6 +21,12 @@ inline Duration wire_time(const Topology& topology, RouterId a, RouterId b) {
   return std::min(topology.node(a).slowest, topology.node(b).slowest);
 }
 
+inline Duration wire_time(const Topology& topology, std::span<const RouterId> route) {
+  Duration sum{};
+  for (size_t at = 1; at < route.size(); ++at) sum += wire_time(topology, route[at - 1], route[at]);
+  return sum;
+}
+
 // For a packet: the wire, and a short queue.
 inline Duration link_time(const Topology& topology, RouterId a, RouterId b) {
   return std::clamp(wire_time(topology, a, b) + limits::kQueueTarget, kLeastLinkTime, limits::kEasyLag);

@@ -47,7 +47,8 @@ struct Canvassed {
   };
 
   std::string query;
-  size_t asked = 0;  // routers, the asker among them unless it was left out
+  size_t asked = 0;       // routers, the asker among them unless it was left out
+  Duration round_trip{};  // to the furthest of them, by the map
   std::vector<Answer> answers;
 };
 
