@@ -47,3 +47,8 @@ After a start or a stall, a router could still seal the epochs that were open be
 - A lifting that no conviction has used is spent 17 s later.
 - Simulated and lab runs go on for 17 s without traffic. The simulator then runs each router every 20 ms only.
   The 3 s run of `test_work.py`, on which that weighs most, counts 12,310 instructions for each packet and hop, against 11,250 for the last release. Other changes are in that too.
+
+## A regression that the outside check found
+
+Row 18 broke in the play `liars`. Three routers that had lost their disks were handed an old accusation when a pardon ended the conviction that had replaced it. It was late, so they skipped all 20 open epochs, and one went 44 s without a seal.
+Such a record can change no set before that pardon's epoch, and is now late only from there. See `Ledger.SealsAsOneThatHadAReplacedAccusationAllAlongIfAPardonBringsIt`, which also has the pardon of a witness.
