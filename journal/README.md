@@ -155,6 +155,8 @@ written, so they name mechanisms and files that are gone.
 | [stored-effects.md](stored-effects.md) | An order's effect follows from what is stored; checksums; a synced spare copy of blame | Stands |
 | [testers-passes.md](testers-passes.md) | What independent testers found in each pass, and what the fixes cost | Stands |
 | [runs-edge-and-hosts.md](runs-edge-and-hosts.md) | A tester's trials of the edge, the host and the operator's orders in 0.4.0 | A record |
+| [runs-seals-and-answers.md](runs-seals-and-answers.md) | A tester's trials of seals, answers, dates and the upgrade to 0.4.0 | A record |
+| [second-reading-0.4.0.md](second-reading-0.4.0.md) | A second reading of the tests that 0.4.0 edited: what was mended, and what stays looser | A record |
 | [last-check-0.3.0-speed.md](last-check-0.3.0-speed.md) | 640 processes and one router's transit, before and after the fixes of 0.3.0 | Measurements. The 640 are slower, and the cause is not known |
 | [last-check-0.3.0-promises.md](last-check-0.3.0-promises.md) | The promises, checked from outside after the last fixes of 0.3.0 | A record of 529ba299 |
 | [manual.md](manual.md) | One page of 118 KB becomes a design, a protocol and a policy | Stands |
