@@ -80,7 +80,9 @@ def test_a_dead_hosts_routers_count_as_crashed_for_as_long_as_it_was_dead(played
 def test_all_records_keep_one_time_whatever_the_wall_clocks_say(played):
     run = played[1]
     start = rows(run / "run.json", whole=True)["started_at"]
-    assert all(-60 < e["t"] - start < 30 for name in "abde" for e in rows(run / "routers" / name / "events.jsonl"))
+    # A run goes on for 17 s, for its last seals alone.
+    for event in (one for name in "abde" for one in rows(run / "routers" / name / "events.jsonl")):
+        assert -60 < event["t"] - start < 30 + (17 if event["event"] in ("epoch", "superseded") else 0)
     first_harm = min(row["t"] for row in rows(run / "harm.jsonl"))
     assert start + 1 <= first_harm < min(e["t"] for name in "abde" for e in events(run, name, "stored"))
 
