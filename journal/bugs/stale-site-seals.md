@@ -1,7 +1,7 @@
 # stale-site-seals: running routers that missed a rotation seal without a verdict that they refuse
 
 **State:** partly fixed; the rest was not reached.
-**Known issue:** If routers run with an old `operator.pub`, because the operator did not wait for them or they came back from an old image, have a running neighbour that lacks the newer verdicts too, and are joined to the rest of the mesh through at most `f` routers, they raise an alarm, but they and those behind them seal without verdicts that rest on the new key; so do two running neighbours behind such a router that waits. `tally` there says that its answer may be behind.
+**Known issue:** If the operator's old key was lost, running routers that still have the old `operator.pub`, have a running neighbour that lacks the newer verdicts too, and are joined to the rest of the mesh through at most `f` routers raise an alarm, but seal without verdicts that rest on the new key. Whether or not it was lost, so do two running neighbours with a later `operator.pub` behind a router with an old one. `tally` there says that its answer may be behind.
 
 **How it showed.** It is the limit of the fix for [old-image-misses-convictions](old-image-misses-convictions.md), and was found in writing that.
 
@@ -18,4 +18,27 @@ That needs no old key, which the fix above does. And `tally` in such a site lack
 
 **Why the rest was called impossible.** Once the operator has overruled that, or an image from before the rotation is back, the site gets the bytes that `f` forgers could send it. If it waited, they could stop any site's seals. A signature of the old key cannot be had when that key is lost.
 
-**The argument, tried.** **The proof holds only for a rotation whose old key is lost, so this stays a known issue.** Wherever that key is at hand, the "fix to try" above gives an old image a reason to wait that no `f` routers can forge. It was not built.
+**The argument, tried.** **The proof holds only for a rotation whose old key is lost, so this stays a known issue.** Wherever that key is at hand, the "fix to try" above gives an old image a reason to wait that no `f` routers can forge.
+
+## The old key signs its retirement
+
+At a rotation the old key, if it is at hand, signs a `Retirement`, and `operator.pub` carries that. Routers show it to their neighbours as a session opens, and one whose own key has signed it passes it on (`router/retirements.h`).
+Such a router knows that its file is out of date, and so puts no refusal down to a liar: it waits as soon as it refuses a verdict, or one is refused on its way there.
+
+| weighed | why not |
+|---|---|
+| wait on the retirement alone | Routers take the new file one at a time, so each rotation would stop the seals of all that have yet to get it |
+| name the successor, and believe what that signs | A thief of the old key could name his own, and the operator's signatures would then be the ones that are refused |
+| name the successor, and wait only for records that it has signed | It needs the chain of all later keys, and a liar with a certificate of the new key can make such a record anyway |
+
+A thief of the key in use can sign a retirement, and with a liar's forgery make routers wait. It changes no key and no ledger, and he could cut them off in any case, by replacing their keys. The next rotation ends it.
+
+**Test.** `ARetirement.*`: the site with one link waits, through restarts, until it has the latest key; a retirement alone costs no epoch; a liar cannot use it against routers with the latest key; and a thief's only makes them wait.
+`test_confirmations.py -k lack_the_new_key` has real routers, and `test_operators_key.py -k retirement` the command.
+
+**Cost.** A line of `operator.pub` for each rotation, which older releases and their `tally-verify` refuse. For each, a message and a verification in every new session. `tally key rotate` asks for the old passphrase, and goes on without it.
+While the new file is being handed out, a liar can make the routers that lack it wait until they have it.
+
+**What is left.** With a lost key the proof above holds, and `ARunningSiteWithAnOldOperatorsKey` stays an expected failure. The same goes for rotations by earlier releases.
+Routers with a later key behind an old image (`ARunningSiteBehindAnOldImage`) gain nothing: the retirement is public, so a liar can show it and claim to refuse records, and they would wait for ever.
+The old image would have to pass on the records that it refuses, for them to judge. That was not tried: it would relay what it has not stored, and be charged for a liar's forgeries.

@@ -165,6 +165,11 @@ void rotate_key(const KeyOptions& options, const Target& target) {
       options, options.is_offline ? HeldSignatures() : held_by_enough_routers(options, target),
       [&](const Keeping& keeping) { return rotate_operator_key(options.folder, keeping, wants_passphrase); });
   print_line("The operator has a new key.");
+  if (!change.why_no_retirement.empty()) {
+    print_line(
+        fmt::format("The old key has not signed its retirement ({}), so routers that keep it cannot learn of that.",
+                    change.why_no_retirement));
+  }
   print_hand_out(options, change);
   if (KeyFolder::is_rotating(options.folder))
     print_line("The folder signs nothing until `tally key confirm` finds that all routers have it.");

@@ -25,6 +25,13 @@ crypto::Secret parse_key(std::string_view text, const fs::path& file, int line) 
   return load<crypto::Secret>(as_bytes(*bytes).data());
 }
 
+std::string parse_retirement(std::string_view text, const fs::path& file, int line) {
+  const auto bytes = from_hex(text);
+  if (!bytes || bytes->size() != wire::kRetirementSize)
+    throw BadInput(file, line, "a retirement is 128 hex digits; copy the file again");
+  return *bytes;
+}
+
 }  // namespace
 
 crypto::Secret fresh_secret() {
@@ -38,6 +45,7 @@ wire::OperatorKey read_public_key(const fs::path& file) {
   const std::vector<absl::string_view> lines = absl::StrSplit(absl::StripAsciiWhitespace(text), '\n');
   crypto::PublicKey current{};
   std::vector<crypto::PublicKey> retired;
+  wire::Retirements retirements;
   wire::SignatureIds kept;
   wire::SignatureIds disowned;
   for (int number = 0; absl::string_view line : lines) {
@@ -46,20 +54,26 @@ wire::OperatorKey read_public_key(const fs::path& file) {
       current = rest();
     } else if (absl::ConsumePrefix(&line, "retired ")) {
       retired.push_back(rest());
+    } else if (absl::ConsumePrefix(&line, "retirement ")) {
+      retirements.insert(parse_retirement({line.data(), line.size()}, file, number));
     } else if (absl::ConsumePrefix(&line, "kept ")) {
       kept.insert(kept.end(), rest());
     } else if (absl::ConsumePrefix(&line, "disowned ")) {
       disowned.insert(rest());
     } else {
-      throw BadInput(file, number, "only 'retired', 'kept' and 'disowned' may follow the key; copy the file again");
+      throw BadInput(file, number,
+                     "only 'retired', 'retirement', 'kept' and 'disowned' may follow the key; copy the file again");
     }
   }
-  return wire::OperatorKey(current, std::move(retired), std::move(kept)).disowning(disowned);
+  return wire::OperatorKey(current, std::move(retired), std::move(kept))
+      .disowning(disowned)
+      .with_retirements(std::move(retirements));
 }
 
 std::string public_key_text(const wire::OperatorKey& key) {
   std::string text = to_hex(key.current()) + "\n";
   for (const crypto::PublicKey& retired : key.retired()) text += "retired " + to_hex(retired) + "\n";
+  for (const std::string& one : key.retirements()) text += "retirement " + to_hex(as_bytes(one)) + "\n";
   for (const crypto::Digest& id : key.kept()) text += "kept " + to_hex(id) + "\n";
   for (const crypto::Digest& id : key.disowned()) text += "disowned " + to_hex(id) + "\n";
   return text;

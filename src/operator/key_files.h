@@ -13,7 +13,8 @@ namespace tallymesh {
 // From the operating system's generator.
 crypto::Secret fresh_secret();
 
-// operator.pub. After a rotation, lines of "retired KEY", "kept ID" and "disowned ID" follow the key, in hex too.
+// operator.pub. After a rotation, lines of "retired KEY", "retirement SIGNATURE", "kept ID" and "disowned ID" follow
+// the key, in hex too.
 wire::OperatorKey read_public_key(const std::filesystem::path& file);
 void write_public_key(const std::filesystem::path& file, const wire::OperatorKey& key, bool durable = false);
 std::string public_key_text(const wire::OperatorKey& key);

@@ -88,8 +88,8 @@ void require_every_router(const Keeper& keeper, const Keeping& keeping) {
 }
 
 // The folder also learns from what it keeps, so that it hands out no key that those pardons have revoked.
-ListChange commit_lists(KeyFolder& folder, const Keeper& keeper) {
-  const std::string text = public_key_text(keeper.key());
+ListChange commit_lists(KeyFolder& folder, const Keeper& keeper, wire::Retirements more = {}) {
+  const std::string text = public_key_text(keeper.key().with_retirements(std::move(more)));
   std::vector<fs::path> copies;
   for (const auto& [name, certificate] : folder.issued()) {
     if (fs::exists(folder.home(name))) copies.push_back(folder.home(name) / "operator.pub");
@@ -113,6 +113,14 @@ void require_matching_secret(const fs::path& secret, const wire::OperatorKey& ke
                    "this is not the key of operator.pub; put back the latest of both, or remove this if that is lost");
 }
 
+// The old key or its passphrase may be lost, and that must not stop its replacement.
+wire::Retirements retirement_by(const fs::path& secret, std::string& why_not) try {
+  return {wire::sign(pb::Retirement(), crypto::SecretKey(read_operator_secret(secret))).signature()};
+} catch (const BadInput& failure) {
+  why_not = fs::exists(secret) ? failure.what() : "it is lost";
+  return {};
+}
+
 }  // namespace
 
 ListChange rotate_operator_key(const fs::path& path, const Keeping& keeping, std::optional<bool> wants_passphrase) {
@@ -132,11 +140,16 @@ ListChange rotate_operator_key(const fs::path& path, const Keeping& keeping, std
                        /*owner_only=*/true);
   }
   const auto passphrase = is_to_be_locked ? std::optional(ask_for_new_passphrase()) : std::nullopt;
+  std::string why_no_retirement;
+  wire::Retirements retirements = retirement_by(secret, why_no_retirement);
+  retirements.insert(old.retirements().begin(), old.retirements().end());
   folder.files().put(secret, operator_secret_text(seed, passphrase), /*owner_only=*/true);
   folder.begin_notes();
   if (!folder.issued().empty())
     folder.files().put(path / KeyFolder::kRotating, "This folder signs nothing until `tally key confirm`.\n");
-  return commit_lists(folder, keeper);
+  ListChange change = commit_lists(folder, keeper, std::move(retirements));
+  change.why_no_retirement = why_no_retirement;
+  return change;
 }
 
 void end_rotation(const fs::path& path, const crypto::PublicKey& key) {

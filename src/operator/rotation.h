@@ -1,5 +1,6 @@
 // Replaces the operator's key. No certificate changes: the new operator.pub lists what the old key has signed, as
-// wire/operator_key.h explains, so routers can take it one at a time. The old key is not needed, and may be lost.
+// wire/operator_key.h explains, so routers can take it one at a time. The old key may be lost. If it is at hand it
+// signs its retirement, by which a router that still has it learns that: see router/retirements.h.
 #pragma once
 
 #include <filesystem>
@@ -13,7 +14,8 @@ namespace tallymesh {
 
 struct ListChange {
   std::vector<std::string> in_words;
-  bool needs_restarts = false;  // for routers to be rid of what is disowned
+  bool needs_restarts = false;      // for routers to be rid of what is disowned
+  std::string why_no_retirement{};  // if a rotation could not sign with the old key
 };
 
 // Unless told which, it asks for a passphrase if the old key had one, or is lost and may have had. Throws BadInput.

@@ -2,6 +2,7 @@
 import json
 import shutil
 import signal
+from pathlib import Path
 
 from labs import pardon_but_for, tally, wait_until
 from plain_mesh import ask
@@ -88,3 +89,16 @@ def test_the_operator_may_sign_although_a_router_lacks_the_key(mesh: SmallMesh) 
     assert "not confirmed at e," in tally("key", "confirm", *mesh.sockets("a"), check=False).stderr
     tally("key", "confirm", "--despite-partition")
     tally("avoid", "b", "--out", mesh.folder / "order")
+
+
+def test_routers_that_lack_the_new_key_wait_once_they_refuse_a_pardon(mesh: SmallMesh) -> None:
+    """It comes only from a, so only the old key's signature tells them that it is no forgery."""
+    assert "retirement" not in tally("key", "rotate", *mesh.sockets(*"abc")).stdout
+    hand_out(mesh, "a")
+    tally("key", "confirm", "--despite-partition")
+    assert [mesh.status(name)["state"] for name in "bcdexy"] == ["running"] * 6
+    ruling = json.loads(tally("keygen", "--lift", "x", "--out", mesh.keys, "--json").stdout)["pardon"]
+    assert ask(mesh.socket("a"), "pardon", pardon=Path(ruling).read_bytes().hex()) == {}
+    wait_until(lambda: all(mesh.status(name)["state"] == "catching_up" for name in "bcdexy"))
+    hand_out(mesh, "bcdexy")
+    wait_until(lambda: all(mesh.status(name)["state"] == "running" for name in "abcdey"))

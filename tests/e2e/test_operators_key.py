@@ -31,6 +31,20 @@ def test_no_key_is_written_in_place_of_a_link(command: str) -> None:
     assert KEY.is_symlink() and list(KEY.parent.glob("*operator.key*")) == [KEY]
 
 
+@pytest.mark.parametrize("mishap", ["none", "forgotten", "lost"])
+def test_the_old_key_signs_its_retirement_if_it_can_and_is_replaced_anyway(mishap: str) -> None:
+    rotate = ("key", "rotate", "--offline", "--no-convictions", "--passphrase")
+    tally(*rotate)
+    if mishap == "forgotten":
+        Path("typed").write_text("open barley\n")
+    if mishap == "lost":
+        KEY.unlink()
+    assert ("has not signed its retirement" in tally(*rotate).stdout) == (mishap != "none")
+    for file in (KEY.with_suffix(".pub"), KEY.parent / "routers/a/operator.pub"):
+        kinds = [line.split()[0] for line in file.read_text().splitlines()]
+        assert (kinds.count("retired"), kinds.count("retirement")) == (2, 2 if mishap == "none" else 1)
+
+
 def test_a_byte_order_mark_is_no_part_of_a_passphrase() -> None:
     Path("saved").write_text("open sesame\r\n", encoding="utf-8-sig")
     tally("key", "passphrase")

@@ -360,7 +360,7 @@ std::string sealers_in_a_site_with_an_old_key(const std::string& links) {
   return yard.running("fgh");
 }
 
-// With one link, they receive just what they would if e had forged the records.
+// The old key was lost. With one link, they then receive just what they would if e had forged the records.
 TEST(ARunningSiteWithAnOldOperatorsKey, SealsNothingWithoutWhatItRefuses) {
   EXPECT_EQ(sealers_in_a_site_with_an_old_key(kWithASite + std::string(" dg")), "");
   const std::string sealers = sealers_in_a_site_with_an_old_key(kWithASite);
@@ -374,6 +374,88 @@ TEST(ARunningSiteBehindAnOldImage, SealsNothingWithoutWhatItsGatewayRefuses) {
   give_old_key(yard, "f");
   EXPECT_EQ(yard.running("f"), "");
   known_bug("stale-site-seals", [&] { EXPECT_EQ(yard.running("gh"), ""); });
+}
+
+pb::Signed retirement_of_old_key() { return wire::sign(pb::Retirement(), crypto::SecretKey(crypto::Secret{})); }
+
+// The old key was at hand when it was replaced.
+class ARetirement : public testing::Test {
+ protected:
+  ARetirement() {
+    yard_.latest_key = yard_.latest_key.with_retirements({retirement_of_old_key().signature()});
+    give_latest_key(yard_, yard_.names);
+  }
+
+  // e shows that to f, and then forges records.
+  void lie(const pb::Signed& retirement) {
+    pb::Control message;
+    *message.mutable_retirement() = retirement;
+    yard_['e'].to_say.emplace_back(RouterId{'f' - 'a'}, message.SerializeAsString());
+    pb::Record forged = verdict::pardon(20);
+    forged.mutable_pardon()->mutable_signature()->front() ^= 1;
+    yard_.say('e', "f", forged);
+    yard_.run(5s);
+    ASSERT_GT(yard_.status('f').counters().rejects().at("bad_signature"), 0);
+  }
+
+  void expect_site_to_wait() {
+    yard_.run(2s);
+    for (const char name : {'f', 'g', 'h'}) yard_[name].seals = 0;
+    yard_.run(30s);
+    EXPECT_EQ(yard_.running(yard_.names), "abcde");
+    for (const char name : {'f', 'g', 'h'}) {
+      EXPECT_EQ(yard_[name].seals, 0) << name;
+      EXPECT_THAT(yard_[name].alarms, Contains(HasSubstr("the latest operator.pub and reload"))) << name;
+    }
+  }
+
+  Yard yard_{kWithASite};
+};
+
+TEST_F(ARetirement, MakesARunningSiteWithOneLinkWaitThroughRestartsUntilItHasTheLatestKey) {
+  give_old_key(yard_, "fgh");
+  convict(yard_);
+  expect_site_to_wait();
+  for (const char* routers : {"f", "g", "fgh", "e"}) {
+    yard_.start(routers);
+    for (int turn = 0; turn < 250; ++turn) {
+      yard_.run(kPollPeriod);
+      ASSERT_EQ(yard_.running("fgh"), "") << routers << ' ' << turn;
+    }
+  }
+  give_latest_key(yard_, "fgh");
+  EXPECT_EQ(yard_.running(yard_.names), yard_.names);
+  for (const char name : yard_.names) EXPECT_TRUE(yard_.holds(name, kConviction)) << name;
+}
+
+TEST_F(ARetirement, IsShownByARouterThatHasItOnlyInItsStore) {
+  yard_['e'].config.operator_key = yard_.old_key();
+  yard_.start("e");
+  give_old_key(yard_, "fgh");
+  convict(yard_);
+  expect_site_to_wait();
+}
+
+TEST_F(ARetirement, CostsNoEpochWhileNothingIsRefused) {
+  give_old_key(yard_, "dfgh");
+  yard_.run(5s + verdict::kRestOfWait * 1s);
+  for (const char name : yard_.names) yard_[name].seals = 0;
+  yard_.run(10s);
+  for (const char name : yard_.names) EXPECT_EQ(yard_[name].seals, 10) << name;
+}
+
+TEST_F(ARetirement, LetsNoLiarHoldUpRoutersWithTheLatestKey) {
+  lie(retirement_of_old_key());
+  lie(wire::sign(pb::Retirement(), crypto::SecretKey(yard_['e'].config.key_seed)));
+  EXPECT_EQ(yard_.running("fgh"), "fgh");
+}
+
+TEST_F(ARetirement, ThatAThiefHasSignedOnlyMakesRoutersWait) {
+  lie(wire::sign(pb::Retirement(), verdict::kOperator));
+  EXPECT_EQ(yard_.running("fgh"), "");
+  convict(yard_);
+  for (const char name : yard_.names) EXPECT_TRUE(yard_.holds(name, kConviction)) << name;
+  EXPECT_EQ(yard_.status('g').reachable_routers(), 8);
 }
 
 TEST(ALiarThatForgesTheOperatorsSignature, CostsNoEpochAndKeepsNobodyFromCatchingUp) {

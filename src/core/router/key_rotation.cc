@@ -10,7 +10,10 @@ namespace {
 
 const std::string kOperatorKeyEntry = std::string(verdict::Ledger::kAsideKeys) + "operator";
 
-// A letter and 32 bytes for each line of operator.pub.
+using Halves = std::array<crypto::Digest, 2>;
+static_assert(sizeof(Halves) == wire::kRetirementSize);
+
+// A letter and 32 bytes for each line of operator.pub, or for each half of a retirement.
 std::string stored_form_of(const wire::OperatorKey& key) {
   std::string bytes;
   const auto add = [&](char kind, const auto& values) {
@@ -20,6 +23,7 @@ std::string stored_form_of(const wire::OperatorKey& key) {
   add('r', key.retired());
   add('k', key.kept());
   add('d', key.disowned());
+  for (const std::string& one : key.retirements()) add('s', load<Halves>(as_bytes(one).data()));
   return bytes;
 }
 
@@ -32,8 +36,12 @@ wire::OperatorKey latest_key(const wire::OperatorKey& given, const std::map<std:
   for (Bytes rest = as_bytes(entry->second); rest.size() >= kLine; rest = rest.subspan(kLine))
     lines[rest[0]].push_back(load<crypto::Digest>(&rest[1]));
   if (lines['c'].empty() || std::ranges::count(lines['r'], given.current()) == 0) return given;
+  wire::Retirements retirements;
+  for (size_t half = 0; half + 1 < lines['s'].size(); half += 2)
+    retirements.insert(std::string(as_text(lines['s'][half])).append(as_text(lines['s'][half + 1])));
   return wire::OperatorKey(lines['c'][0], lines['r'], {lines['k'].begin(), lines['k'].end()})
-      .disowning({lines['d'].begin(), lines['d'].end()});
+      .disowning({lines['d'].begin(), lines['d'].end()})
+      .with_retirements(std::move(retirements));
 }
 
 void add_signatures(const pb::Record& record, wire::SignatureIds& ids) {

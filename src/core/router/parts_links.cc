@@ -12,6 +12,7 @@ bool Router::Parts::is_unsound(RouterId a, RouterId b) const {
 void Router::Parts::on_session_opened(RouterId neighbor, bool may_have_forgotten) {
   if (may_have_forgotten) auditor.log.on_reboot(neighbor);
   key_rotation_.open(neighbor);
+  retirements_.open(neighbor);
   history().open(neighbor);
   links.feeds().open(neighbor);
   pb::Control message;

@@ -46,6 +46,10 @@ void Refusals::on_refused(RouterId from, const pb::Record& message) {
   flooding_.set_refused(senders_);
 }
 
+void Refusals::set_key_retired(bool is_retired) {
+  if (std::exchange(is_key_retired_, is_retired) != is_retired) surveyed_.reset();
+}
+
 void Refusals::overrule() {
   senders_.clear();
   flooding_.set_refused({});
@@ -73,7 +77,7 @@ void Refusals::poll(bool was_absent, bool has_heard_all) {
 
 bool Refusals::weigh(bool was_absent, bool has_heard_all) {
   was_certain_ = is_certain_ || (was_certain_ && !has_voucher());
-  if (was_certain_ || senders_.size() > ledger_.f() || (hears_too_few_ && !ledger_.has_history())) return true;
+  if (was_certain_ || senders_.size() > liars() || (hears_too_few_ && !ledger_.has_history())) return true;
   const bool has_witness = std::ranges::any_of(links_.all(), [&](const auto& link) {
     const bool may_know = !hears_too_few_ || ledger_sync_.standing_of(link->neighbor()) != pb::Control::NO_HISTORY;
     return may_know && link->state() >= link::State::kHeld && !senders_.contains(link->neighbor());
@@ -103,7 +107,7 @@ void Refusals::survey() {
   }
   blockers_.assign(blockers.begin(), blockers.end());
   hears_too_few_ = !border.empty() && 2 * heard.size() < largest_island(topology_, self_);
-  is_certain_ = verdict::need_more_than(ledger_.f(), border);
+  is_certain_ = verdict::need_more_than(liars(), border);
   was_certain_ &= 2 * heard.size() <= self_.certificate.mesh_size;
 }
 

@@ -4,7 +4,7 @@
 //
 // A router may lack a verdict if it has no other link, or f liars cannot account for those links. Unless it and a
 // neighbour have histories, it must also hear half of its island. A liar can hold up no other, and none with a way
-// round it.
+// round it. But one that has proof that its operator.pub is out of date (retirements.h) supposes no liar.
 #pragma once
 
 #include "routing/flooding.h"
@@ -29,6 +29,7 @@ class Refusals {
   // The neighbour will send again whatever this router lacks.
   void open(RouterId neighbor);
   void on_refused(RouterId from, const pb::Record& message);
+  void set_key_retired(bool is_retired);
   // The operator's word, on what has been refused so far.
   void overrule();
   // `has_heard_all`: every router's records have had time to come.
@@ -46,6 +47,7 @@ class Refusals {
 
  private:
   bool weigh(bool was_absent, bool has_heard_all);
+  size_t liars() const { return is_key_retired_ ? 0 : ledger_.f(); }
   void survey();
   void set_in_doubt(bool is_in_doubt);
 
@@ -60,8 +62,9 @@ class Refusals {
   std::vector<RouterId> blockers_;
   routing::Topology::Refused overruled_;
   bool hears_too_few_ = false;  // under half of its island
-  bool is_certain_ = false;     // f liars cannot account for all that is refused on its way here
+  bool is_certain_ = false;     // liars cannot account for all that is refused on its way here
   bool was_certain_ = false;    // and it has only been cut off from the rest since
+  bool is_key_retired_ = false;
   bool is_in_doubt_ = false;
   bool has_note_ = false;
   std::optional<Instant> mapped_at_;  // until then, links that were syncing at the first doubt may not be in the map

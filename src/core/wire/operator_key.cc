@@ -46,4 +46,10 @@ OperatorKey OperatorKey::disowning(const SignatureIds& more) const {
   return narrower;
 }
 
+OperatorKey OperatorKey::with_retirements(Retirements more) const {
+  OperatorKey key = *this;
+  key.retirements_.merge(more);
+  return key;
+}
+
 }  // namespace tallymesh::wire

@@ -14,6 +14,10 @@ namespace tallymesh::wire {
 crypto::Digest signature_id(const pb::Signed& envelope);
 using SignatureIds = std::set<crypto::Digest>;
 
+// Signatures on a pb::Retirement, whose body is empty.
+using Retirements = std::set<std::string>;
+inline constexpr size_t kRetirementSize = 64;
+
 // Routers' keys, by id and generation.
 using KeyNumbers = std::set<std::pair<uint32_t, uint32_t>>;
 
@@ -41,6 +45,8 @@ class OperatorKey {
   const SignatureIds& kept() const;
   // Those that routers had taken, and that the operator calls a thief's. None of them is kept.
   const SignatureIds& disowned() const { return disowned_; }
+  // By those retired keys that were at hand when they were replaced. They are not checked.
+  const Retirements& retirements() const { return retirements_; }
   bool has_retired(const crypto::PublicKey& key) const;
   // It tells one mesh from another.
   const crypto::PublicKey& first() const { return retired_.empty() ? current_ : retired_.front(); }
@@ -48,12 +54,14 @@ class OperatorKey {
   bool follows(const OperatorKey& earlier) const;
   OperatorKey keeping(SignatureIds more) const;
   OperatorKey disowning(const SignatureIds& more) const;
+  OperatorKey with_retirements(Retirements more) const;
 
  private:
   crypto::PublicKey current_;
   std::vector<crypto::PublicKey> retired_;
   std::shared_ptr<const SignatureIds> kept_;  // thousands in a large mesh, so copies share them
   SignatureIds disowned_;
+  Retirements retirements_;
 };
 
 template <typename Message>
