@@ -82,7 +82,7 @@ def disturb(lab: "subprocess.Popen[bytes]", log: Path, size: int, args: argparse
             time.sleep(STEP_S)
     finally:
         tell(chosen, signal.SIGCONT)
-        confine(lab.pid, cores)
+        confine(lab.pid, cores[:args.cores_after])
 
 
 def rows_of(file: Path) -> Iterator[Any]:
@@ -140,6 +140,7 @@ def main() -> None:
     parser.add_argument("--begin", type=float, default=10, help="the first second; -1 includes the cold start")
     parser.add_argument("--end", type=float, default=50)
     parser.add_argument("--cores", type=int, help="how many the routers keep")
+    parser.add_argument("--cores-after", type=int, help="how many they have after the shortage, as on a slow host")
     parser.add_argument("--paused", type=float, default=1 / 3, help="for this share of its time a router stands")
     parser.add_argument("--longest", type=float, default=0.6, help="pause, in seconds")
     parser.add_argument("--together", type=int, default=1, help="routers stop at once, as those of one virtual core do")
