@@ -119,6 +119,7 @@ written, so they name mechanisms and files that are gone.
 | [starved-routers.md](starved-routers.md) | Why the last router heard of blame so late on full cores, and what shedding more costs | Stands. Changes the shedding of overload.md |
 | [the-dip.md](the-dip.md) | Why 640 processes that fit at rest ran out of CPU in an attack: one disk, the turn, shedding and the scheduler | Stands. Replaces the weights and last runs of harrowgate-costs.md |
 | [twelve-cores.md](twelve-cores.md) | Why 640 routers collapsed on a third of their cores, and why an accused router was never named | Stands |
+| [collapse.md](collapse.md) | What makes 640 routers collapse: three loops, 21 runs, and five cures to try | Open: no cure is built |
 | [working-memory.md](working-memory.md) | Heap that is touched before the router starts, and mimalloc | Stands |
 | [threads.md](threads.md) | Several threads round one router, whole trains, the roofline, and a trial of bundles | Stands. Its targets are missed |
 | [backpressure.md](backpressure.md) | A transit router that is sent more than its processor can carry | Stands |
@@ -138,6 +139,7 @@ written, so they name mechanisms and files that are gone.
 | [gate.md](gate.md) | Making `scripts/test` fast: unity builds, one graph of jobs, linters | Stands. The aims of 15 and 5 minutes are missed |
 | [simulator.md](simulator.md) | A scenario in virtual time | Stands. Links are now sized as in [queue](queue.md) |
 | [simulator-at-scale.md](simulator-at-scale.md) | 10,000 routers in one process, and a price for their CPU | Stands |
+| [measured-cpu.md](measured-cpu.md) | A simulator that charges each router its real CPU time | Stands |
 | [lab.md](lab.md) | A scenario as real processes | Stands |
 | [operator-view.md](operator-view.md) | What the operator sees | Stands |
 | [noc.md](noc.md) | Asking routers over TLS, and asking 3,200 of them | Stands |
