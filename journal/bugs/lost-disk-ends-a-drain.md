@@ -1,7 +1,7 @@
 # lost-disk-ends-a-drain: what only one router stores is lost with its disk
 
 **State:** partly fixed; the rest was not reached.
-**Known issue:** A router that loses its disk loses its customers' counts and its record of who was hurt. It also loses a lasting drain that no neighbour has heard of. With a new key too, `f` + 1 neighbours must have heard of it, or all.
+**Known issue:** A router that loses its disk loses the counts and the record of harm that no neighbour has a copy of: those of its last two minutes or from behind a cut, and all if its key is lost too or both holders fail it. It also loses a lasting drain that `tally drain` did not confirm.
 
 **How it showed.** A second reader found it in the guide to recovery, as a limit. But the command had confirmed the drain, and a host whose disk is replaced is just the kind that has been drained. On real routers it came back undrained.
 
@@ -17,16 +17,25 @@ A new key cannot go by the old one's signature, as a liar may hold that key. It 
 **Cost.** About 10 bytes in each advertisement of a router that has ever kept or undone a drain, and one advertisement in each inventory for it. Each neighbour writes once for each change, and at most once a second after four in a row.
 A drain that a thief gave with the old key outlasts the pardon, until it is undone.
 
-**What is left.** A drain that was given while no neighbour could hear is on one disk only. To refuse it would forbid draining a router before it is cabled. `test_a_lasting_drain_that_no_neighbour_has_heard_of_outlasts_the_disk` is expected to fail.
-A new key that gets the word of `f` neighbours or fewer receives the same bytes as if they had forged it. A new key on an older disk that holds drains keeps those.
-For drains, then, no fix is left.
+**Third fix.** Each router keeps an encrypted copy of its counts and of who was hurt at two neighbours, and takes back what it lacks in every new session. [The design](../copies-at-neighbors.md) has the options and the costs.
+Its tests are `test_copies.py`, whose four all fail without it, `tests/daemon/copies_test.cc` and `tests/hostile/held_copies_test.cc`.
 
-Counts and the record of harm would need a copy elsewhere; Prometheus has one of the counts if it scrapes them. No copy can hold what a router counts while it is cut off, as forwarding never waits.
-The rest could be copied to neighbours, sealed against them, at up to 64 MB for each copy. That is a new protocol, and was not tried.
+**What is left.** These are the arguments. No second reader has checked them yet.
+
+| lost with the disk | why |
+|---|---|
+| What was counted behind a cut | No byte leaves a router that is cut off, and forwarding may not wait for a copy |
+| What was counted since the last copy | Some time always lies between a packet and its copy, unless the packet waits. Its length is a choice: a busy router writes once a minute and copies once a minute, so up to two minutes. A first copy of a full 64 MB takes longer, at 1% of the link, and new counts wait behind it |
+| All, if the key is lost too | The new key shares no secret with the old. Whatever it could open with the mesh's help alone, those routers could open without it. A copy for the operator's key would need the operator to act, and that key is kept offline. Nor can a new key believe the old, which a thief may hold. A key that is kept elsewhere, as `tally keygen` does, loses nothing, and neither does a new key on the old disk |
+| What both holders lose or withhold | This is a choice too, and no proof: `f` + 1 holders would outlast any `f` liars, at three times the bytes for `f` = 5 |
+| After a snapshot: the first record of counts after it, and the smaller part of an incident that went on in both lives | Both lives begin with the same unsaved figures, and nothing says how much of each is common. So one of the two is kept, and nothing counts twice. This too could be narrowed |
+| A drain that no neighbour has heard of | It is on one disk only. To refuse it would forbid draining a router before it is cabled. `tally drain` exits with 3 until `f` + 1 neighbours, or all, have stored it. `test_a_lasting_drain_that_no_neighbour_has_heard_of_outlasts_the_disk` is expected to fail |
+
+`explain --customer` names each time whose counts are missing. Notes of lapsed convictions, suspects and doubts are not copied.
+A new key that gets the word of `f` neighbours or fewer about a drain receives the same bytes as if they had forged it. A new key on an older disk that holds drains keeps those.
 
 A second reader checked the changed tests, and found [neighbors-drain-of-another-mesh](neighbors-drain-of-another-mesh.md) and [thiefs-drain-outbids-an-undo](thiefs-drain-outbids-an-undo.md).
 
-**The argument, tried.** **The proof fails, so this stays a known issue.** It was put as: what a cut-off router counts is on one disk, and forwarding may not wait for a copy. That is true, but covers only what was counted since the last copy could have left.
-A router that was never cut off also loses all its counts and its day of harm. A sealed copy at its neighbours, or at a NOC, would keep all but the last minute, and breaks no promise: it costs bytes and a protocol. The counts cannot be worked out again.
-What the product says is tested: `explain --customer` names the time without counts (`test_customer_counts.py -k lost_its_disk`), and `drain --keep` exits with 3 until a neighbour has stored it (`test_lost_disk.py`).
-But status 0 takes one neighbour's word. That drain is still lost if the neighbour lies, or if the key is lost with the disk and at most `f` of several neighbours had it. To confirm it on the word of `f` + 1 neighbours, or of all, would close both.
+**An earlier argument, tried.** **That proof failed, which led to the third fix.** It was put as: what a cut-off router counts is on one disk, and forwarding may not wait for a copy. That is true, but covers only what was counted since the last copy could have left.
+A router that was never cut off also lost all its counts and its day of harm. A sealed copy at its neighbours, or at a NOC, would keep all but the last minute, and breaks no promise: it costs bytes and a protocol. The counts cannot be worked out again.
+Status 0 of `drain --keep` also took one neighbour's word then, so a liar could lose a confirmed drain. It takes that of `f` + 1, or of all.

@@ -132,7 +132,7 @@ void CustomerBook::date(pb::CustomerCounts& counts) const {
 // What is not written, for whatever reason, is a gap to every reader.
 Duration CustomerBook::save(bool even_if_idle) {
   collect();
-  if (unsaved_.empty() && !even_if_idle && (!disk_ || Steady::now() - saved_at_ < kLongestIdleSpan)) {
+  if (unsaved_.empty() && !even_if_idle && (!is_in_use_ || Steady::now() - saved_at_ < kLongestIdleSpan)) {
     idle_until_ = Steady::now();
     return kShortestSpan;
   }
@@ -144,7 +144,7 @@ Duration CustomerBook::save(bool even_if_idle) {
       std::clamp((counts.sent_size() + counts.losses_size()) * kSpanPerRow, kShortestSpan, kLongestSpan);
   if (writes_ >= kMostWritesWaiting) return next;
   ++writes_;
-  if (!syncer_) syncer_.emplace(1);
+  ++saves_;
   asio::post(disk(), [this, counts = std::move(counts)] { write(counts); });
   return next;
 }
@@ -152,8 +152,21 @@ Duration CustomerBook::save(bool even_if_idle) {
 void CustomerBook::write(const pb::CustomerCounts& counts) {
   files_.append(counts);
   --writes_;
+  sync_soon();
+}
+
+asio::thread_pool& CustomerBook::disk() {
+  is_in_use_ = true;
+  return disk_ ? *disk_ : disk_.emplace(1);
+}
+
+void CustomerBook::on_files_thread(std::function<void()> work) {
+  asio::post(disk_ ? *disk_ : disk_.emplace(1), std::move(work));
+}
+
+void CustomerBook::sync_soon() {
   if (is_sync_due_.exchange(true)) return;
-  asio::post(*syncer_, [this] {
+  asio::post(syncer_ ? *syncer_ : syncer_.emplace(1), [this] {
     is_sync_due_ = false;
     files_.sync();
   });
@@ -201,6 +214,10 @@ void CustomerBook::read(const Json& request, std::function<void(Json)> on_read) 
     --questions_;
     on_read(std::move(json));
   });
+}
+
+void CustomerBook::stop() {
+  if (disk_) disk_->stop(), disk_->join();
 }
 
 void CustomerBook::finish() {

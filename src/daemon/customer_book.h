@@ -32,6 +32,14 @@ class CustomerBook {
   void answer(const Json& request, const ControlServer::Reply& reply);
   // Before the process ends.
   void finish();
+  // Waits only for what has begun.
+  void stop();
+
+  // For copies. The files are for the work that is given to on_files_thread().
+  CustomerFiles& files() { return files_; }
+  void on_files_thread(std::function<void()> work);
+  void sync_soon();  // from such work
+  uint64_t saves() const { return saves_; }
 
  private:
   // `on_read` is called on the disk's thread.
@@ -44,7 +52,7 @@ class CustomerBook {
   void save_after(Duration time);
   // On the disk's thread.
   void write(const pb::CustomerCounts& counts);
-  asio::thread_pool& disk() { return disk_ ? *disk_ : disk_.emplace(1); }
+  asio::thread_pool& disk();
 
   asio::io_context& io_;
   Source source_;
@@ -59,6 +67,8 @@ class CustomerBook {
   CustomerFiles files_;
   std::vector<Customer> customers_;
   NestedCustomers nested_;
+  bool is_in_use_ = false;  // so idle time is worth a record
+  uint64_t saves_ = 0;
   std::atomic<size_t> writes_ = 0;  // that wait for the disk
   std::atomic<size_t> questions_ = 0;
   std::atomic<bool> is_sync_due_ = false;

@@ -3,11 +3,11 @@
 #include <absl/strings/numbers.h>
 #include <fmt/format.h>
 
-#include <fstream>
-
 #include "base/limits.h"
 #include "daemon/customer_sums.h"
+#include "daemon/state_files.h"
 #include "operator/files.h"
+#include "operator/key_files.h"
 
 namespace tallymesh {
 namespace {
@@ -17,14 +17,7 @@ namespace fs = std::filesystem;
 constexpr std::string_view kCountsPrefix = "customers-";
 constexpr uintmax_t kLeastFiles = 64;  // when the folder is full, so that little goes at a time
 constexpr uintmax_t kMostFiles = 16384;
-constexpr uintmax_t kRoomForTheLedger = 64 << 20;
 constexpr double kRoundingS = 0.001;
-
-// 0 if it has none.
-uint64_t number_of_counts(const fs::path& file) {
-  uint64_t number = 0;
-  return absl::SimpleAtoi(file.stem().string().substr(kCountsPrefix.size()), &number) ? number : 0;
-}
 
 // What cannot be read covers no time.
 std::string counts_in(const fs::path& file) { return read_file_or_nothing(file, CustomerFiles::kMostBytes); }
@@ -65,27 +58,29 @@ double end_of_first(size_t count, const std::vector<CountedTime>& times) {
 
 }  // namespace
 
+CustomerFiles::CustomerFiles(fs::path folder, uintmax_t most_bytes, const std::vector<Customer>& customers)
+    : folder_(std::move(folder)),
+      most_bytes_(most_bytes),
+      names_(names_file(), customers),
+      next_id_(short_digest_of(as_text(fresh_secret()))) {}
+
+// 0 if it has none.
+uint64_t CustomerFiles::number_of(const fs::path& file) {
+  uint64_t number = 0;
+  return absl::SimpleAtoi(file.stem().string().substr(kCountsPrefix.size()), &number) ? number : 0;
+}
+
 std::vector<fs::path> CustomerFiles::oldest_first() const {
-  std::vector<fs::path> files;
-  std::error_code error;
-  for (fs::directory_iterator at(folder_, error), end; at != end; at.increment(error)) {
-    if (at->path().stem().string().starts_with(kCountsPrefix) && at->path().extension() == ".counts")
-      files.push_back(at->path());
-  }
-  std::ranges::sort(files, {}, number_of_counts);
+  std::vector<fs::path> files = files_named(folder_, kCountsPrefix, ".counts");
+  std::ranges::sort(files, {}, number_of);
   return files;
 }
 
 void CustomerFiles::begin_file() {
   const std::vector<fs::path> files = oldest_first();
-  uintmax_t bytes = most_bytes_ / kLeastFiles;  // of the one that begins now
-  for (auto file = files.rbegin(); file != files.rend(); ++file) {
-    std::error_code error;
-    const uintmax_t size = fs::file_size(*file, error);
-    if (!error) bytes += std::max(size, most_bytes_ / kMostFiles);
-    if (bytes > most_bytes_ && fs::remove(*file, error)) times_.erase(*file);
-  }
-  const uint64_t last = files.empty() ? 0 : number_of_counts(files.back());
+  const uintmax_t room = most_bytes_ - most_bytes_ / kLeastFiles;  // beside the one that begins now
+  for (const fs::path& file : remove_oldest(files, room, most_bytes_ / kMostFiles)) times_.erase(file);
+  const uint64_t last = files.empty() ? 0 : number_of(files.back());
   const uint64_t number = std::max(last + 1, names_.latest_file());
   file_ = folder_ / fmt::format("{}{:013}.counts", kCountsPrefix, number);
   if (names_.has_changed()) unwritten_names_ = names_.begin(number);
@@ -99,19 +94,18 @@ void CustomerFiles::write_names() {
   unsynced_.insert({names_file(), folder_});
 }
 
-bool CustomerFiles::has_room() const {
-  std::error_code error;
-  return fs::space(folder_, error).available >= kRoomForTheLedger && !error;
-}
+bool CustomerFiles::has_room() const { return has_free(folder_, kRoomForTheLedger); }
 
-bool CustomerFiles::append(const pb::CustomerCounts& counts) try {
+bool CustomerFiles::append(pb::CustomerCounts counts) try {
+  counts.set_id(next_id_);
+  const std::string record = record_of(counts);
+  next_id_ = short_digest_of(record);
+  if (known_ids_) known_ids_->insert(next_id_);
   fs::create_directories(folder_);
   if (!has_room()) return false;
   if (file_.empty() || file_bytes_ >= most_bytes_ / kLeastFiles || names_.has_changed()) begin_file();
   if (unwritten_names_) write_names();
-  const std::string record = record_of(counts);
-  std::ofstream out(file_, std::ios::binary | std::ios::app);
-  if (!(out << record << std::flush)) return false;
+  if (!append_to_file(file_, record)) return false;
   const std::scoped_lock lock(mutex_);
   unsynced_.insert(file_);
   if (file_bytes_ == 0) unsynced_.insert(folder_);
@@ -135,23 +129,35 @@ CustomerFiles::Answer CustomerFiles::read(std::string_view customer, double sinc
   const auto add = [&](const pb::CustomerCounts& counts) {
     if (is_asked_for({counts.from(), counts.until()})) sums.add(counts, customer);
   };
-  std::vector<CountedTime> all;
-  const CustomerNames::Since named = names_.since(std::string(customer));
-  size_t before_its_name = 0;
-  for (const fs::path& file : oldest_first()) {
+  // Old files may have been put back beside what was recovered in their place.
+  const bool has_recovered = !recovered_.earliest_first().empty();
+  RecordIds counted;
+  const auto add_once = [&](const pb::CustomerCounts& counts) {
+    if (!has_recovered || !is_asked_for({counts.from(), counts.until()}) || counted.insert(id_of(counts)).second)
+      add(counts);
+  };
+  const FileReader read_file_of_counts = [&](const fs::path& file) -> const std::vector<CountedTime>& {
     std::error_code error;
     const uintmax_t size = fs::file_size(file, error);
     auto& [known_size, times] = times_[file];
     if (std::exchange(known_size, size) != size || times.empty() || std::ranges::any_of(times, is_asked_for))
-      times = read_records(counts_in(file), add);
+      times = read_records(counts_in(file), add_once);
+    return times;
+  };
+  std::vector<CountedTime> all;
+  const CustomerNames::Since named = names_.since(std::string(customer));
+  size_t before_its_name = 0;
+  for (const fs::path& file : oldest_first()) {
+    const std::vector<CountedTime>& times = read_file_of_counts(file);
     if (!all.empty() && (times.empty() || !times.back().is_open_ended)) all.back().is_open_ended = false;
     all.insert(all.end(), times.begin(), times.end());
-    if (number_of_counts(file) < named.file) before_its_name = all.size();
+    if (number_of(file) < named.file) before_its_name = all.size();
   }
   if (!all.empty() && !unsaved.empty()) all.back().is_open_ended = false;
   for (const pb::CustomerCounts& counts : unsaved) add(counts), all.push_back(time_of(counts));
+  double named_from = std::max(named.date, end_of_first(before_its_name, all));
+  named_from = std::max(named_from, read_recovered(customer, read_file_of_counts, all));
   if (all.empty()) return {};
-  const double named_from = std::max(named.date, end_of_first(before_its_name, all));
   std::ranges::sort(all, {}, [](const CountedTime& time) { return std::pair(time.from, time.until); });
   return {sums.result(), all.front().from, gaps_in(all, since, until), named_from};
 }

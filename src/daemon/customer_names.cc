@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "daemon/state_files.h"
 #include "operator/files.h"
 #include "operator/json.h"
 
@@ -15,6 +16,10 @@ StoredNames names_in(const std::filesystem::path& file) try {
   return Json::parse(read_file(file)).get<StoredNames>();
 } catch (const std::exception&) {
   return {};
+}
+
+uint64_t digest_of_name(const std::string& customer, const std::string& prefix) {
+  return short_digest_of(prefix + " " + customer);
 }
 
 }  // namespace
@@ -72,6 +77,28 @@ CustomerNames::Since CustomerNames::since(const std::string& customer) const {
       latest = {std::max(latest.file, since.file), std::max(latest.date, since.date)};
   }
   return latest;
+}
+
+NameDigests CustomerNames::digests_of(const std::string& customer) const {
+  NameDigests digests;
+  if (const auto known = names_.find(customer); known != names_.end()) {
+    for (const auto& [prefix, since] : known->second) digests.push_back(digest_of_name(customer, prefix));
+  }
+  std::ranges::sort(digests);
+  return digests;
+}
+
+NameDigests CustomerNames::digests_by(uint64_t file, const std::function<double()>& date) const {
+  NameDigests digests;
+  std::optional<double> begins;
+  for (const auto& [name, prefixes] : names_) {
+    for (const auto& [prefix, since] : prefixes) {
+      if (since.date > 0 && !begins) begins = date();
+      if (since.file <= file && since.date <= begins.value_or(0)) digests.push_back(digest_of_name(name, prefix));
+    }
+  }
+  std::ranges::sort(digests);
+  return digests;
 }
 
 uint64_t CustomerNames::latest_file() const {

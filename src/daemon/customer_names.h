@@ -4,9 +4,11 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <map>
 #include <optional>
 
+#include "daemon/recovered_counts.h"
 #include "router/config.h"
 
 namespace tallymesh {
@@ -32,6 +34,10 @@ class CustomerNames {
   Since since(const std::string& customer) const;
   // No later file may have a lower number, even if all have been deleted.
   uint64_t latest_file() const;
+  // The customer's present prefixes.
+  NameDigests digests_of(const std::string& customer) const;
+  // All present prefixes that had their names already in that file, for counts that begin at that date.
+  NameDigests digests_by(uint64_t file, const std::function<double()>& date) const;
 
  private:
   using Names = std::map<std::string, std::map<std::string, Since>>;  // by customer and prefix

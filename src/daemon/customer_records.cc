@@ -8,13 +8,11 @@
 #include <sstream>
 
 #include "crypto/keys.h"
+#include "daemon/state_files.h"
 
 namespace tallymesh {
 namespace {
 
-// A record is this, a checksum of the message, the message's length as a varint, and the message. Files of 0.2.0 have
-// only the last two.
-constexpr std::string_view kRecordMagic{"\0\xffTMc\xfe", 6};
 constexpr size_t kChecksumBytes = 4;
 
 std::string checksum_of_record(std::string_view message) {
@@ -57,6 +55,10 @@ std::vector<CountedTime> read_bare_records(std::string_view rest,
 }  // namespace
 
 CountedTime time_of(const pb::CustomerCounts& counts) { return {counts.from() - counts.idle_s(), counts.until()}; }
+
+uint64_t id_of(const pb::CustomerCounts& counts) {
+  return counts.has_id() ? counts.id() : short_digest_of(counts.SerializeAsString());
+}
 
 std::string record_of(const pb::CustomerCounts& counts) {
   std::ostringstream record;

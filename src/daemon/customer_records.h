@@ -9,6 +9,10 @@
 
 namespace tallymesh {
 
+// A record is this, a checksum of the message, the message's length as a varint, and the message. Files of 0.2.0 have
+// only the last two.
+inline constexpr std::string_view kRecordMagic{"\0\xffTMc\xfe", 6};
+
 // A time, in Unix seconds, for which all that was counted is at hand.
 struct CountedTime {
   double from = 0;
@@ -17,6 +21,11 @@ struct CountedTime {
 };
 
 CountedTime time_of(const pb::CustomerCounts& counts);
+
+// Of two records with one id, only one may count. A process draws its first, and each further one is a digest of the
+// record before. So the two lives of a resumed snapshot give one id to the records that both begin with its unsaved
+// counts, and different ids to all after those. A record from before release 0.4 goes by its content.
+uint64_t id_of(const pb::CustomerCounts& counts);
 
 std::string record_of(const pb::CustomerCounts& counts);
 

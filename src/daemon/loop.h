@@ -13,6 +13,7 @@
 #include "daemon/batch.h"
 #include "daemon/commands.h"
 #include "daemon/control_server.h"
+#include "daemon/copies.h"
 #include "daemon/crew.h"
 #include "daemon/customer_book.h"
 #include "daemon/daemon.h"
@@ -116,6 +117,8 @@ class Daemon::Loop final : private Host {
   void erase_mark() override { mark_.erase(); }
   void mark_store() override { mark_.vouch(clock_offset()); }
   void on_record_stored(const std::string& id) override { unsaved_evidence_.push_back(id); }
+  void on_copy_channel_opened(RouterId neighbor) override { copies_->on_channel_opened(neighbor); }
+  void on_copy_message(RouterId neighbor, Bytes message) override { copies_->on_message(neighbor, message); }
   void log(const pb::Event& event) override;
 
   void on_stored(uint64_t ticket);
@@ -170,6 +173,7 @@ class Daemon::Loop final : private Host {
   RestoreWatch restores_;
   std::optional<Router> router_;
   CustomerBook customers_{io_, mesh_folder(config_), config_.router.customers, customer_source()};
+  std::optional<Copies> copies_;
   EdgeDrops edge_drops_;
   std::vector<std::string> unsaved_evidence_;
   uint64_t last_ticket_ = 0;

@@ -29,6 +29,8 @@ class Row {
     }
     void mark_store() override { has_mark = true; }
     void erase_mark() override { has_mark = false; }
+    void on_copy_channel_opened(RouterId) override { ++copy_channels; }
+    void on_copy_message(RouterId, Bytes message) override { copy_messages.emplace_back(as_text(message)); }
     void log(const pb::Event& event) override {
       if (event.event() == "stalled") stalls.push_back(event.detail());
       if (event.event() == "alarm") alarms.push_back(event.detail());
@@ -44,6 +46,8 @@ class Row {
     std::vector<std::string> blame;
     std::vector<std::string> alarms;
     std::vector<std::string> stalls;
+    std::vector<std::string> copy_messages;
+    size_t copy_channels = 0;
     size_t delivered = 0;
     bool has_mark = false;
     std::map<std::string, size_t> writes;

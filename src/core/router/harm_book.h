@@ -25,6 +25,9 @@ class HarmBook {
   void keep_detours(const verdict::ExcludedSet& before);
   // The worst of this boot and the earlier ones, each with the route that its traffic takes now.
   void describe(steer::Forecast& forecast, pb::Status& status) const;
+  // The same as it is stored, and what comes back from such a copy.
+  std::vector<pb::Harm> to_copy() const;
+  void adopt(const std::vector<pb::Harm>& copied);
 
  private:
   // A customer, its route, and when it was last harmed there: in this boot, or in Unix seconds.
@@ -42,6 +45,7 @@ class HarmBook {
     Message stored;
     bool is_recalled = false;
   };
+  uint64_t id_of(const audit::HarmCounts::Row& row) const;
   pb::Harm message_of(const audit::HarmCounts::Row& row) const;
   std::vector<Entry> worst() const;
   void add_suspicions(pb::Book& book) const;
@@ -57,6 +61,7 @@ class HarmBook {
   const audit::Inquest& inquest_;
   const forward::Customers& customers_;
   steer::Steering& steering_;
+  BootId first_boot_{};  // of this process, whose counts outlast a step of the clock
   pb::Book earlier_;
   std::map<EntryKey, Route> detours_;
   std::vector<Undated<pb::Book::Suspicion>> suspicions_;

@@ -25,6 +25,7 @@ void Router::Parts::on_session_opened(RouterId neighbor, bool may_have_forgotten
   roll_call.open(neighbor);
   muster.open(neighbor);
   orders.open(neighbor);
+  copy_channel.open(neighbor);
 }
 
 void Router::Parts::on_link_up(RouterId neighbor) {
