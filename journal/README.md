@@ -153,6 +153,7 @@ written, so they name mechanisms and files that are gone.
 | [planned-work.md](planned-work.md) | When a drained failure is free, and signed orders outside the ledger | Stands |
 | [customer-counts.md](customer-counts.md) | Each customer's loss, and `tally explain` with thousands of verdicts | Stands |
 | [counts-that-last.md](counts-that-last.md) | How customers' counts are stored, dated and known to be whole | Stands |
+| [copies-at-neighbors.md](copies-at-neighbors.md) | How counts and the record of harm outlast a router's disk | Stands |
 | [busy-or-not.md](busy-or-not.md) | Telling a busy router from one that only says so, and a restart that keeps its routes | Stands |
 | [stored-effects.md](stored-effects.md) | An order's effect follows from what is stored; checksums; a synced spare copy of blame | Stands |
 | [testers-passes.md](testers-passes.md) | What independent testers found in each pass, and what the fixes cost | Stands |

@@ -24,3 +24,6 @@ The fault may as well be the receiver's GRO, which joins what was sent singly. I
 All fail with the programs of 6ca0de75. [train_trial_test.cc](../../tests/daemon/train_trial_test.cc) has a day on a wire that loses a fifth, with no alarm.
 
 **Cost.** 3.2 KB a second on a link that both sends trains and needs repairs. A trial that fails by chance costs a round trip without trains. One entry of a hash set is touched for each train.
+
+**A suspicion that was wrong.** The play `uncertified` of `promise-check` gave `lossy` in 3 of 13 runs, and in 0 of 12 with 0.3.0. The trials' probes, which go outside a link's pace, were suspected.
+More runs made that 3 of 23 against 1 of 22. With 30 meshes on six cores, it came in 7 of 10 runs as built, 6 of 10 with trials up to 32 s apart, and 6 of 10 with none. So it follows the load, and not the trials.
