@@ -41,3 +41,12 @@ Two plain copies were still 77 KB a minute, so pages are compressed, which cuts 
 
 These bytes do not grow with the load once all customers are active, so the last row is about 0.006% at the full load. The whole of Harrowgate was not run. Each router has up to two more threads, and a record 10 more bytes.
 While pages come back, the owner holds the ids of all its records: some 20 MB for a month of them.
+
+## A tester's trials
+
+Meshes of three or four real routers carried 50 packets a second. The owner lost its disk four times, twice within a second, and got one old disk back twice. Holders were off, killed, emptied, full, or replaced by a reload.
+At every check the count was exactly the packets sent in the time that the answer claimed. A record of harm was the same after two old disks and two empty ones.
+Links became `unstable` only between routers that were killed again and again. By reading, no nonce serves two texts, and a neighbour's work and storage are bounded.
+
+**One find: what comes back late has only one copy.** Holder y was off while the owner and holder z lost their disks. The owner copied its new counts to z, and then got the old ones from y. When y was off again 85 s later and the disk was lost, z had only the new ones. The answer said so.
+Recovered files come first in the order of copying, and z's position had passed them. To begin again at the other holders, once a holder has brought something new, would mend it.

@@ -52,3 +52,5 @@ After a start or a stall, a router could still seal the epochs that were open be
 
 Row 18 broke in the play `liars`. Three routers that had lost their disks were handed an old accusation when a pardon ended the conviction that had replaced it. It was late, so they skipped all 20 open epochs, and one went 44 s without a seal.
 Such a record can change no set before that pardon's epoch, and is now late only from there. See `Ledger.SealsAsOneThatHadAReplacedAccusationAllAlongIfAPardonBringsIt`, which also has the pardon of a witness.
+A second reader found no way, by reading, to two different whole seals. Only a pardon can end the blame that replaces it. One that is held is taken into account, and one that comes later is late itself, unless both were in time.
+That reader also found `test_lab_hosts.py` as strict as it can stay: only `epoch` and `superseded` events get the 17 s more.

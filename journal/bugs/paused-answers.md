@@ -1,6 +1,6 @@
 # paused-answers: a router that resumed from a pause answered before it had caught up
 
-**State:** partly fixed; the rest is impossible.
+**State:** partly fixed; the rest was not reached.
 **Known issue:** A router whose clock stood still while its machine was paused calls itself `running`, with its old verdicts, until it has met its neighbours again, which takes about a second. Its status and metrics are dated before the pause, but a reader who ignores that date takes them for the present. Meanwhile `tally` says that its answers about the mesh may be behind.
 
 **How it showed.** Found by a tester. A router was stopped while another was convicted, and asked as it resumed. It said "Nothing is excluded.", and a pardon that was signed through it lifted that conviction everywhere, without a word.
@@ -59,7 +59,7 @@ The date comes from the clock that stood still, so what the router says is true 
 
 **Test.** `ARouterWhoseClockStoodStill.*` shows that the date stays before the pause for as long as the missed record is lacking, alone and with a neighbour. That held before too. `test_host_clocks.py -k which_mesh_time` fails without the metric.
 
-**Why no roll call mends the rest.** This has not had a second reader. Let a question make router R send whatever it likes, and let G be the routers whose answers it needs before it says `running`. Compare two runs.
+**Why no roll call mends the rest.** Let a question make router R send whatever it likes, and let G be the routers whose answers it needs before it says `running`. Compare two runs.
 
 1. Nobody was paused. The routers that border on G have just died, or are slow.
 2. All of G stood still, with their clocks. The others went on, made a verdict, and gave up their sessions with G.
@@ -68,3 +68,7 @@ Until a message from outside G arrives, all in G have the same inputs in both, t
 R must therefore need an answer from outside every group that may stand still together. If that can be any minority, as on one hypervisor, every status and scrape has to hear from half of the mesh.
 That breaks the rule that what a router pays does not grow with the mesh: 640 routers that are each scraped every 15 s would need 14,000 signed answers a second. And the smaller side of a partition, which must go on sealing, could never call itself `running`.
 A roll call of the neighbours mends only the router that stood still alone, and for that it must wait for each silent one, or trust the first that answers. So `IsCatchingUpThoughItsClockStoodStill`, which ignores the date, stays an expected failure.
+
+**That argument, tried.** **It is no proof either, so this stays a known issue.** A second reader agrees that no roll call short of half the mesh is enough. But the second run cannot hold the outside message back for long: G is then a partition, and `running` is the right answer.
+The bug is about a G that is connected again. There R could send nothing, and only wait with each answer until sessions have had time to open and a record to be flooded. By then it has what it missed, or is really cut off.
+That would add seconds to every status and scrape, and 20 s to cover the slowest flood. It is a poor trade for an answer that has its true date, and was not tried. But a cost in time is no proof.

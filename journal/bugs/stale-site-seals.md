@@ -42,3 +42,6 @@ While the new file is being handed out, a liar can make the routers that lack it
 **What is left.** With a lost key the proof above holds, and `ARunningSiteWithAnOldOperatorsKey` stays an expected failure. The same goes for rotations by earlier releases.
 Routers with a later key behind an old image (`ARunningSiteBehindAnOldImage`) gain nothing: the retirement is public, so a liar can show it and claim to refuse records, and they would wait for ever.
 The old image would have to pass on the records that it refuses, for them to judge. That was not tried: it would relay what it has not stored, and be charged for a liar's forgeries.
+
+**A tester** rotated on three real routers, at a terminal: with a passphrase, without one, and with a lost key. The guide's way back to 0.3.0 worked, and so did the way forward again.
+But one wrong old passphrase costs the retirement, with no second try. Ctrl-C does nothing at that prompt, so Ctrl-C and Enter rotate the key too. To refuse a wrong passphrase that was typed, unless it is empty, would mend both.
