@@ -74,6 +74,7 @@ written, so they name mechanisms and files that are gone.
 | [features.md](features.md) | Version 7 as the last flag day | Stands |
 | [claimants.md](claimants.md) | Why `honest-storm` starved its stream, and a count for each ingress that claims victims | Stands |
 | [thin-links.md](thin-links.md) | Why `excuses` failed: shunning crowded thin links, or one attacker never struck | Both are mended |
+| [costs-0.4.0.md](costs-0.4.0.md) | What the fixes of 0.4.0 cost Harrowgate as 640 processes | No promise breaks. By medians of three noisy pairs, a hop takes 2.5% more CPU, loss is 15.3% against 10.6%, and bypass 0.68 s against 0.50 |
 | [repeats.md](repeats.md) | Fast reroute that keeps flows in order | Stands |
 | [handover.md](handover.md) | Resends at every change of way | Stands |
 | [links.md](links.md) | Liveness and flooding on 9,000 links | Stands. The fixed dead time, and avoiding a router that was just lost, were replaced by [penalty](penalty.md) |
