@@ -6,7 +6,6 @@
 
 #include <sstream>
 
-#include "operator/bad_input.h"
 #include "operator/key_files.h"
 #include "operator/text_file.h"
 
@@ -73,15 +72,19 @@ crypto::Secret read_operator_secret(const fs::path& file) {
   // One command may sign twice, and the passphrase may come down a pipe.
   static std::map<decltype(LockedKey::box), crypto::Secret> unlocked;
   if (unlocked.contains(key->box)) return unlocked.at(key->box);
+  const char* const variable = "TALLY_PASSPHRASE_FILE";
   const std::string passphrase =
-      with_plain_lines(ask_for_passphrase("TALLY_PASSPHRASE_FILE", "Passphrase of " + file.string() + ": "));
+      with_plain_lines(ask_for_passphrase(variable, "Passphrase of " + file.string() + ": "));
   crypto::Secret seed;
   const auto opens = [&](const std::string& words) {
     return crypto_secretbox_open_easy(seed.data(), key->box.data(), key->box.size(), key->nonce.data(),
                                       stretch(words, *key).data()) == 0;
   };
-  if (!opens(passphrase) && !opens(kByteOrderMark + passphrase))  // release 0.2.0 took a file's mark for a part of it
-    throw BadInput(file, "that is not its passphrase");
+  if (!opens(passphrase) && !opens(kByteOrderMark + passphrase)) {  // release 0.2.0 took a file's mark for a part of it
+    constexpr const char* kWrong = "that is not its passphrase";
+    if (!std::getenv(variable) && !passphrase.empty()) throw MistypedPassphrase(file, kWrong);
+    throw BadInput(file, kWrong);
+  }
   if (crypto::SecretKey(seed).public_key() != key->public_key)
     throw BadInput(file, 1, "this key is damaged; put back a copy");
   return unlocked[key->box] = seed;

@@ -7,8 +7,14 @@
 #include <optional>
 
 #include "crypto/keys.h"
+#include "operator/bad_input.h"
 
 namespace tallymesh {
+
+// Typed at the terminal, and not empty. It is more likely a slip than lost.
+class MistypedPassphrase : public BadInput {
+  using BadInput::BadInput;
+};
 
 // Needs no passphrase.
 crypto::PublicKey public_key_of_operator_secret(const std::filesystem::path& file);

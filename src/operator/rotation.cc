@@ -116,6 +116,8 @@ void require_matching_secret(const fs::path& secret, const wire::OperatorKey& ke
 // The old key or its passphrase may be lost, and that must not stop its replacement.
 wire::Retirements retirement_by(const fs::path& secret, std::string& why_not) try {
   return {wire::sign(pb::Retirement(), crypto::SecretKey(read_operator_secret(secret))).signature()};
+} catch (const MistypedPassphrase& failure) {
+  throw BadInput(fmt::format("{}; nothing has changed. If it is lost, leave it empty", failure.what()));
 } catch (const BadInput& failure) {
   why_not = fs::exists(secret) ? failure.what() : "it is lost";
   return {};

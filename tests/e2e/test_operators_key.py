@@ -1,9 +1,10 @@
 """Where the operator's key lies, and how its passphrase was saved."""
 import os
+import subprocess
 from pathlib import Path
 
 import pytest
-from labs import tally
+from labs import BIN, tally
 from nacl.pwhash import argon2id
 from nacl.secret import SecretBox
 from nacl.signing import SigningKey
@@ -43,6 +44,26 @@ def test_the_old_key_signs_its_retirement_if_it_can_and_is_replaced_anyway(misha
     for file in (KEY.with_suffix(".pub"), KEY.parent / "routers/a/operator.pub"):
         kinds = [line.split()[0] for line in file.read_text().splitlines()]
         assert (kinds.count("retired"), kinds.count("retirement")) == (2, 2 if mishap == "none" else 1)
+
+
+def test_a_slip_in_the_old_passphrase_rotates_nothing_but_an_empty_one_does(monkeypatch: pytest.MonkeyPatch) -> None:
+    def rotate_typing(words: bytes) -> int:
+        terminal, its_end = os.openpty()
+        command = ["setsid", "--ctty", "--wait", BIN / "tally", "key", "rotate", "--offline", "--no-convictions"]
+        with subprocess.Popen(command, stdin=its_end) as running:
+            os.close(its_end)
+            shown = b""
+            while not shown.endswith(b"operator.key: "):
+                shown += os.read(terminal, 1024)
+            os.write(terminal, words + b"\n")
+        os.close(terminal)
+        return running.returncode
+
+    tally("key", "passphrase")
+    before = KEY.read_text()
+    monkeypatch.delenv("TALLY_PASSPHRASE_FILE")
+    assert rotate_typing(b"open barley") == 2 and KEY.read_text() == before
+    assert rotate_typing(b"") == 0 and KEY.read_text() != before
 
 
 def test_a_byte_order_mark_is_no_part_of_a_passphrase() -> None:
