@@ -40,6 +40,7 @@ written, so they name mechanisms and files that are gone.
 | [penalty.md](penalty.md) | One penalty for bad wires, failing links and lossy segments, and a shortage of CPU without votes | Stands |
 | [epochs.md](epochs.md) | Agreement without a quorum, and its model | Stands. Its registers were replaced by [ledger](ledger.md) |
 | [seal-wait.md](seal-wait.md) | A seal waits 20 s, and half of the guard against lag stays | Stands. Amends [epochs](epochs.md) |
+| [fragile-limits.md](fragile-limits.md) | Two limits of scenarios hold only for one draw, and two changes keep that draw | Open |
 | [whole-stores.md](whole-stores.md) | A mark in memory proves a store whole; without one, a mesh waits for every router or for the operator | Stands. Replaces the 10 s rule, "most of the mesh" and the reading of SQLite's log |
 | [the-operators-word.md](the-operators-word.md) | No history begins by itself, and only a router's own host bears out the time | Stands. Replaces the closed island of [whole-stores](whole-stores.md), and the witnesses of [knowing-the-time](knowing-the-time.md) |
 | [ledger.md](ledger.md) | Slots for verdicts without blame, convictions that last, and a flooder that the mesh does not multiply | Stands |
