@@ -54,3 +54,11 @@ Row 18 broke in the play `liars`. Three routers that had lost their disks were h
 Such a record can change no set before that pardon's epoch, and is now late only from there. See `Ledger.SealsAsOneThatHadAReplacedAccusationAllAlongIfAPardonBringsIt`, which also has the pardon of a witness.
 A second reader found no way, by reading, to two different whole seals. Only a pardon can end the blame that replaces it. One that is held is taken into account, and one that comes later is late itself, unless both were in time.
 That reader also found `test_lab_hosts.py` as strict as it can stay: only `epoch` and `superseded` events get the 17 s more.
+
+## What random runs show of the cost
+
+Of 1,000 fresh scenarios from seed 7110000, eight fail, and each only because some router sealed nothing in the last 20 s. None blames a correct router or disputes an epoch. Three of the eight fail with 0.3.0 too.
+Four of the others have a liar that sends late records, each of which now spoils 21 epochs: 7110049, 7110331, 7110446 and 7110677. The second holds on six other seeds. In 7110517 all disks are lost, and the mesh [waits for the operator](the-operators-word.md).
+The check was not changed. See [late-author](bugs/late-author.md).
+
+Two recorded scenarios failed for another cause: see [fragile limits](fragile-limits.md).

@@ -1,7 +1,7 @@
 # late-author: one key stopped all sealing
 
 **State:** partly fixed; the rest was tried and failed.
-**Known issue:** A seal is one router's word, and one that is marked `partial-` leaves out the records of a deferred source, which routing obeys. So equal seals of that kind do not show that routers agree on that source's verdicts: only `tally agree` does. A record that comes for sealed epochs logs `superseded`, with their range.
+**Known issue:** A seal is one router's word, and one that is marked `partial-` leaves out the records of a deferred source, which routing obeys. So equal seals of that kind do not show that routers agree on that source's verdicts: only `tally agree` does. A record that comes for sealed epochs logs `superseded`, with their range. Until a liar that sends late records is deferred, it can keep routers from sealing for some 50 s.
 
 **How it showed.** No epoch was sealed if a late author broke its session in the same instant, or visited 28 neighbours in turn.
 

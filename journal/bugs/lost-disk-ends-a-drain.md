@@ -1,7 +1,7 @@
 # lost-disk-ends-a-drain: what only one router stores is lost with its disk
 
 **State:** partly fixed; the rest was not reached.
-**Known issue:** A router that loses its disk loses the counts and the record of harm that no neighbour has a copy of: those of its last two minutes or from behind a cut, and all if its key is lost too or both holders fail it. It also loses a lasting drain that `tally drain` did not confirm.
+**Known issue:** A router that loses its disk loses the counts and the record of harm that no neighbour has a copy of: those of its last two minutes or from behind a cut, and all if its key is lost too or both holders fail it. Counts that came back late from one holder have no copy at the other. It also loses a lasting drain that `tally drain` did not confirm.
 
 **How it showed.** A second reader found it in the guide to recovery, as a limit. But the command had confirmed the drain, and a host whose disk is replaced is just the kind that has been drained. On real routers it came back undrained.
 
