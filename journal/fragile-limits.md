@@ -18,3 +18,15 @@ Both changes were made to get the earlier draws back. **Neither is a cure**, and
 
 **What is left.** Any change that adds a datagram can fail either test again: `rolling-upgrade` about one time in three. The limits should come from many draws, as `allowance` does for `edge-of-life`. Then the question can go.
 Nothing was done about [the loss after the storm](bugs/loss-after-the-storm.md).
+
+## A third test, on a busy host
+
+`test_the_loss_in_a_router_that_swallows_large_datagrams_is_not_called_none` failed once in CI, on a host that had other work. That is no matter of draws: **the most that `tally explain` allowed for was less than the loss.**
+In the one failure that was looked into, it gave 949 to 2,075 packets, 2,210 were lost, and `b` had dropped 626 for overflow.
+
+| Runs at once | 0.4.0 fails | 0.3.0 fails |
+|---|---|---|
+| 14 to 28, beside CI | 4 of 56 | 0 of 56, later and under less load |
+| 20 of each, side by side | 0 of 40 | 0 of 40 |
+
+The cause is not traced, and it may be new in 0.4.0. The test is unchanged.
