@@ -14,6 +14,7 @@ from plain_mesh import Mesh, ask
 from small_mesh import Signer, forge
 from test_host_addresses import filter_input
 from test_resume import Line, line  # noqa: F401
+from test_who_was_hurt import LargeStream
 
 
 def start_and_drain_alone(line: Line, *words: str) -> None:  # noqa: F811
@@ -91,15 +92,16 @@ def test_a_link_that_lost_large_datagrams_does_not_come_back_as_drained(tmp_path
     with Mesh(tmp_path, {"a-b": 1}, offloads=False) as mesh:
         a, b = mesh
         mesh.start()
-        filter_input(b, "udp dport 7475 meta length > 1000 drop")
-
-        def is_in_doubt() -> bool:
-            a.host.run(f"ping -c 20 -i 0.01 -W 1 -M do -s 1340 -I {a.address} {b.address}", check=False)
-            return bool(b.status()["neighbors"][0]["drained"])
-
-        eventually(is_in_doubt, "a to advertise its doubt", 60)
+        with LargeStream(a, b):  # a larger packet would cross in halves, and a short burst need not fail the link
+            filter_input(b, "udp dport 7475 meta length > 1000 drop")
+            eventually(lambda: b.status()["neighbors"][0]["drained"], "a to advertise its doubt", 60)
         assert a.ask("drain", keep=True) == {}
-        eventually(lambda: [one for one in b.status(full=True)["routers"] if one["drained"]], "b to hear of the drain")
+
+        def holds_the_drain_and_the_doubt() -> bool:
+            status = b.status(full=True)
+            return status["links_up"] == 1 and any(one["drained"] for one in status["routers"])
+
+        eventually(holds_the_drain_and_the_doubt, "b to hear of the drain")
         a.kill()
         b.host.run("nft delete table inet f")
         shutil.rmtree(a.state)
