@@ -8,6 +8,7 @@
 
 #include "base/codec.h"
 #include "base/prefetch.h"
+#include "crypto/ghash.h"
 
 namespace tallymesh::crypto {
 namespace {
@@ -30,11 +31,18 @@ IMB_MGR* library() {
   return manager.get();
 }
 
+// Whether it uses this processor's 512-bit registers.
+bool is_library_wide() {
+  constexpr uint64_t kNeeded = IMB_FEATURE_VAES | IMB_FEATURE_VPCLMULQDQ;
+  static const bool has_them = library()->used_arch == IMB_ARCH_AVX512 && (library()->features & kNeeded) == kNeeded;
+  return has_them;
+}
+
 // The powers of the hash key lie highest first, and a text needs one for each block until it has used them all.
 void prefetch_powers(const gcm_key_data& key, size_t bytes) {
   const auto& layouts = key.ghash_keys;
   const Bytes powers =
-      UniversalHash::is_wide() ? Bytes(layouts.vaes_avx512.shifted_hkey) : Bytes(layouts.avx2_avx512.shifted_hkey);
+      is_library_wide() ? Bytes(layouts.vaes_avx512.shifted_hkey) : Bytes(layouts.avx2_avx512.shifted_hkey);
   const Bytes needed = powers.last(std::min(bytes + 16, powers.size()));
   prefetch(needed.data(), needed.size());
 }
@@ -48,20 +56,32 @@ void require_instructions() {
       "QEMU's -cpu host");
 }
 
-UniversalHash::UniversalHash(const Secret& key) : key_(std::make_shared<gcm_key_data>()) {
-  IMB_GHASH_PRE(library(), key.data(), key_.get());
+// It heeds the library's list of features, so that testbed/promises can keep a router on the library.
+UniversalHash::Code UniversalHash::quickest() {
+  const bool is_possible = (library()->features & IMB_FEATURE_VPCLMULQDQ) != 0 && Ghash::is_supported();
+  return is_possible && !is_library_wide() ? Code::kOwn : Code::kLibrary;
 }
 
-bool UniversalHash::is_wide() {
-  constexpr uint64_t kNeeded = IMB_FEATURE_VAES | IMB_FEATURE_VPCLMULQDQ;
-  static const bool has_them = library()->used_arch == IMB_ARCH_AVX512 && (library()->features & kNeeded) == kNeeded;
-  return has_them;
+UniversalHash::UniversalHash(const Secret& key, Code code) : code_(code) {
+  if (code == Code::kOwn) {
+    key_ = std::make_shared<Ghash>(key);
+    return;
+  }
+  auto expanded = std::make_shared<gcm_key_data>();
+  IMB_GHASH_PRE(library(), key.data(), expanded.get());
+  key_ = std::move(expanded);
 }
 
-void UniversalHash::expect(size_t bytes) const { prefetch_powers(*key_, bytes); }
+void UniversalHash::expect(size_t bytes) const {
+  code_ == Code::kOwn ? static_cast<const Ghash*>(key_.get())->expect(bytes)
+                      : prefetch_powers(*static_cast<const gcm_key_data*>(key_.get()), bytes);
+}
 
 UniversalHash::Value UniversalHash::operator()(Bytes bytes, Value before) const {
-  if (!bytes.empty()) IMB_GHASH(library(), key_.get(), bytes.data(), bytes.size(), before.data(), sizeof before);
+  if (bytes.empty()) return before;
+  if (code_ == Code::kOwn) return (*static_cast<const Ghash*>(key_.get()))(bytes, before);
+  const auto* expanded = static_cast<const gcm_key_data*>(key_.get());
+  IMB_GHASH(library(), expanded, bytes.data(), bytes.size(), before.data(), sizeof before);
   return before;
 }
 

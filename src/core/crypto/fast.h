@@ -19,10 +19,11 @@ void require_instructions();
 class UniversalHash {
  public:
   using Value = std::array<uint64_t, 2>;
-  explicit UniversalHash(const Secret& key);
+  // Both give the same values. Our own is crypto/ghash.h.
+  enum class Code : uint8_t { kLibrary, kOwn };
+  static Code quickest();
 
-  // Whether the library uses this processor's 512-bit registers. Without them a LongMac is three times as quick.
-  static bool is_wide();
+  explicit UniversalHash(const Secret& key, Code code = quickest());
 
   // GHASH pads with zeros, so the caller must bind the lengths. `before` continues an earlier hash.
   Value operator()(Bytes bytes, Value before = {}) const;
@@ -31,7 +32,8 @@ class UniversalHash {
   bool is_copy_of(const UniversalHash& other) const { return key_ == other.key_; }
 
  private:
-  std::shared_ptr<gcm_key_data> key_;
+  std::shared_ptr<const void> key_;  // a gcm_key_data or a Ghash
+  Code code_;
 };
 
 // SipHash-2-4.
