@@ -24,7 +24,7 @@ PPS = 20000
 SIZES = {"64": [64], "IMIX": [40] * 7 + [576] * 4 + [1400], "1,400": [1400]}
 DATAGRAMS = [1572, 8972]  # the first is about the least that holds a 1,400-byte packet on the longest route
 PAIRS = 3  # of a source and a sink: an ingress is slower than a transit router, so one cannot keep it busy
-AUDITING = re.compile(r"audit::|steer::|PairKey|wire::Report|UniversalHash|ShortMac|^ghash|siphash")
+AUDITING = re.compile(r"audit::|steer::|PairKey|wire::Report|UniversalHash|PrivateHash|ShortMac|^ghash|siphash")
 
 PREAMBLE = """# One router on one core
 

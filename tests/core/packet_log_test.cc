@@ -105,7 +105,6 @@ TEST_F(APacketLog, CountsAlikeInBlocksThatAreSortedAndInTheOneThatIsNot) {
   EXPECT_EQ(log_.account(kUpstream, packet(kPackets + 1).stamp).took, 0);
 }
 
-// GHASH is only as good as its key is random: a literal such as {1} leaves most bits out of a truncated value.
 TEST_F(APacketLog, NoticesEveryFlippedBitAndAddedZeroUnderAnyRandomKey) {
   const wire::Packet original = packet(1);
   std::vector<Buffer> variants(original.bytes.size() * 8, Buffer(original.bytes.begin(), original.bytes.end()));
@@ -124,26 +123,6 @@ TEST_F(APacketLog, NoticesEveryFlippedBitAndAddedZeroUnderAnyRandomKey) {
       ASSERT_EQ(log.account(kUpstream, variant->stamp).took,
                 std::ranges::equal(variant->stamp.bytes, original.stamp.bytes));
     }
-  }
-}
-
-// Each processor uses one of the two hashes, so the cases above try only that.
-TEST_F(APacketLog, PrintsEveryFlippedBitAndAddedZeroApartWithEitherHash) {
-  const Bytes original = packet(1).bytes;
-  std::vector<Buffer> variants(original.size() * 8 + 2, Buffer(original.begin(), original.end()));
-  for (size_t bit = 0; bit < original.size() * 8; ++bit) variants[bit][bit / 8] ^= 1U << bit % 8;
-  variants.back().push_back(0);
-
-  for (const bool uses_ghash : {false, true}) {
-    const PacketLog::Printer printer(crypto::Random({3}).secret(), uses_ghash);
-    std::set<std::pair<uint64_t, uint64_t>> seen;
-    for (const Buffer& bytes : variants) {
-      const auto variant = wire::Packet::parse(bytes);
-      if (!variant) continue;
-      const auto [stamp, rest] = printer(*variant);
-      EXPECT_TRUE(seen.emplace(stamp, rest >> 8).second);
-    }
-    EXPECT_GT(seen.size(), 8 * (original.size() - 1));
   }
 }
 

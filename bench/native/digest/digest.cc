@@ -2,6 +2,7 @@
 #include <benchmark/benchmark.h>
 #include <sodium.h>
 
+#include "crypto/ghash.h"
 #include "sha256.h"
 #include "tally/packet_log.h"
 #include "wire/pair_key.h"
@@ -31,11 +32,18 @@ crypto::Digest blake2b(Bytes frame) {
 
 // Of the stamp and of the whole packet, as tally::PacketLog takes them.
 void log_fingerprints(benchmark::State& state) {
-  time(state, [hash = crypto::UniversalHash(kKey), print = crypto::ShortMac(kKey)](Bytes frame) {
-    std::array<uint8_t, 20> input{};
-    store(input.data(), hash(frame.subspan(kStamp)));
-    return std::pair(print(frame.first(kStamp)), print(input));
+  time(state, [hash = crypto::PrivateHash(kKey)](Bytes frame) {
+    return std::pair(hash(frame.first(kStamp)), hash(frame.subspan(kStamp)));
   });
+}
+
+void ghash_library(benchmark::State& state) {
+  time(state, crypto::UniversalHash(kKey, crypto::UniversalHash::Code::kLibrary));
+}
+
+void ghash_own(benchmark::State& state) {
+  if (!crypto::Ghash::is_supported()) return state.SkipWithError("this processor lacks AVX2 or VPCLMULQDQ");
+  time(state, crypto::UniversalHash(kKey, crypto::UniversalHash::Code::kOwn));
 }
 
 void aes_gcm_seal(benchmark::State& state) {
@@ -87,6 +95,8 @@ BENCHMARK(sha256_libsodium)->Apply(sizes);
 BENCHMARK(blake2b_libsodium)->Apply(sizes);
 BENCHMARK(siphash_libsodium)->Apply(sizes);
 BENCHMARK(log_fingerprints)->Apply(sizes);
+BENCHMARK(ghash_library)->Apply(sizes)->Arg(9000);
+BENCHMARK(ghash_own)->Apply(sizes)->Arg(9000);
 BENCHMARK(aes_gcm_seal)->Apply(sizes);
 BENCHMARK(log_fill)->Arg(4000)->Arg(1 << 22);
 BENCHMARK(log_search)->Arg(4000)->Arg(1 << 22);

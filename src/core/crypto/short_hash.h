@@ -1,7 +1,7 @@
-// A universal hash of short inputs, for tables of routes. No verdict or tag may rest on it. UMAC's NH (Black and
-// others, 1999) shortens an input to two words, and multiply-shift (Dietzfelbinger, 1996) hashes those with its length.
-// Two inputs that differ agree in any n bits with a chance of at most 2^-n + 2^-64, whoever chose them. As for
-// UniversalHash, that holds only as long as no output is revealed.
+// A universal hash of short inputs. No tag may rest on it. UMAC's NH (Black and others, 1999) shortens an input to two
+// words, and multiply-shift (Dietzfelbinger, 1996) hashes those with its length. Two inputs that differ agree in any n
+// bits with a chance of at most 2^-n + 2^-64, whoever chose them. As for UniversalHash, that holds only as long as no
+// output is revealed. Timing may show a little of where a table puts an input, so a table needs a key of its own.
 #pragma once
 
 #include "base/codec.h"

@@ -1,6 +1,6 @@
 // What this router did with each packet of the last few seconds: all that it needs to answer a trace truthfully.
 //
-// A packet costs one pass of a keyed hash, and one append of 16 bytes. Neither its two fingerprints nor their keys
+// A packet costs one pass of a universal hash, and one append of 16 bytes. Neither its two fingerprints nor their keys
 // ever leave the router, so nobody can aim at a collision. Passing a packet on is not logged; everything else is.
 #pragma once
 
@@ -10,7 +10,7 @@
 #include "base/clock.h"
 #include "base/hash_map.h"
 #include "base/ranges.h"
-#include "crypto/fast.h"
+#include "crypto/private_hash.h"
 #include "wire/messages.pb.h"
 #include "wire/packet.h"
 
@@ -40,18 +40,15 @@ class PacketLog {
   // It never changes, so any thread may use it.
   class Printer {
    public:
-    explicit Printer(const crypto::Secret& key, bool uses_ghash = crypto::UniversalHash::is_wide())
-        : mac_(crypto::derive(key, "mac")) {
-      if (uses_ghash) hash_.emplace(crypto::derive(key, "hash"));
+    explicit Printer(const crypto::Secret& key) : hash_(key) {}
+    uint64_t operator()(const wire::Stamp& stamp) const { return hash_(stamp.bytes); }
+    // Only entries with the same stamp are ever compared, so the second fingerprint need not cover it again.
+    Prints operator()(const wire::Packet& packet) const {
+      return {hash_(packet.stamp.bytes), hash_(packet.bytes.subspan(packet.stamp.bytes.size()))};
     }
-    uint64_t operator()(const wire::Stamp& stamp) const { return print_of(stamp.bytes); }
-    Prints operator()(const wire::Packet& packet) const;
 
    private:
-    uint64_t print_of(Bytes bytes) const;
-
-    std::optional<crypto::UniversalHash> hash_;  // only where it is the quicker
-    crypto::LongMac mac_;
+    crypto::PrivateHash hash_;
   };
 
   PacketLog(const Clock& clock, const crypto::Secret& key, Duration memory);
