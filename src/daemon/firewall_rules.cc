@@ -41,6 +41,8 @@ namespace {
 // The router lets what is marked CS6 and has this host's address pass every surge. Only a program here may ask for
 // that: not a customer whose source is translated, wrapped or forged, nor one whom the kernel answers. It would give
 // a SYN-ACK the listener's mark, and its answer to a stray segment that segment's.
+//
+// The kernel tries one rule after the other. So no link has a rule of its own: wires and neighbours are in sets.
 constexpr std::string_view kRules = R"(
   set strangers4 {{ type ipv4_addr; {noted} }}
   set strangers6 {{ type ipv6_addr; {noted} }}
@@ -287,11 +289,36 @@ constexpr std::string_view kReturnErrors = R"(
 constexpr std::string_view kNoted = "flags dynamic, timeout; timeout 2m; size 65536;";
 constexpr std::string_view kAllNoted = "flags dynamic, timeout; timeout 2m; size 262144;";  // expired ones count too
 
+// nft takes no empty set.
+std::string rule_with_set(std::string_view key, const std::set<std::string>& elements, std::string_view action) {
+  return elements.empty() ? "" : fmt::format("{} {{ {} }} {}\n", key, fmt::join(elements, ", "), action);
+}
+
 // A wire is known by its index if it is renamed, and by its name if it is made anew. `device` is as "oif".
+// nft takes a last * for a wildcard, and could not load a saved set that has one: such a wire goes by its index alone.
+// The set has no name, as nft 1.0.6 will not look the result of `fib` up in one that has.
 std::string rules_for(const Wires::Found& wires, std::string_view device, std::string_view action) {
-  std::string rules;
-  for (const std::string& name : wires.devices) rules += fmt::format("{}name \"{}\" {}\n", device, name, action);
-  return wires.indexes.empty() ? rules : rules + fmt::format("{} {} {}", device, is_one_of(wires.indexes), action);
+  std::set<std::string> names;
+  for (const std::string& name : wires.devices) {
+    if (!name.ends_with('*')) names.insert(fmt::format("\"{}\"", name));
+  }
+  const std::string rule = rule_with_set(fmt::format("{}name", device), names, action);
+  return wires.indexes.empty() ? rule : rule + fmt::format("{} {} {}", device, is_one_of(wires.indexes), action);
+}
+
+// One for each family that has any of the ends.
+std::string rules_for_ends(const std::vector<Endpoint>& ends, std::string_view ipv4_key, std::string_view ipv6_key,
+                           std::string (*element)(const Endpoint&), std::string_view action) {
+  std::set<std::string> ipv4;
+  std::set<std::string> ipv6;
+  for (const Endpoint& end : ends) (wire::is_ipv4(end.address) ? ipv4 : ipv6).insert(element(end));
+  return rule_with_set(ipv4_key, ipv4, action) + rule_with_set(ipv6_key, ipv6, action);
+}
+
+std::vector<Endpoint> ends_of_links(const FirewallPolicy& policy) {
+  std::vector<Endpoint> ends;
+  for (const auto& [name, end] : policy.neighbors) ends.push_back(end);
+  return ends;
 }
 
 // By protocol alone go those that show no ports, and later fragments.
@@ -324,11 +351,12 @@ std::string rules_of_family(int version, const std::string& tun) {
 }
 
 // At these bits of an error stands the destination of the packet that it quotes.
-std::string rule_for_errors_about(const wire::Address& neighbor) {
-  const bool is_ipv4 = wire::is_ipv4(neighbor);
-  return fmt::format("{} 0x{:02x} counter drop comment \"would shrink a wire's MTU\"\n",
-                     is_ipv4 ? "icmp type destination-unreachable @th,192,32" : "icmpv6 type < 128 @th,256,128",
-                     fmt::join(Bytes(neighbor).last(is_ipv4 ? 4 : 16), ""));
+std::string rules_for_errors_about(const std::vector<Endpoint>& neighbors) {
+  const auto as_number = [](const Endpoint& end) {
+    return fmt::format("0x{:02x}", fmt::join(Bytes(end.address).last(wire::is_ipv4(end.address) ? 4 : 16), ""));
+  };
+  return rules_for_ends(neighbors, "icmp type destination-unreachable @th,192,32", "icmpv6 type < 128 @th,256,128",
+                        as_number, R"(counter drop comment "would shrink a wire's MTU")");
 }
 
 // `end` is "saddr" or "daddr". Another program may have the same port on another address.
@@ -347,10 +375,9 @@ std::string rules_of_metrics(unsigned tun, const FirewallPolicy& policy, const W
     if (!is_unspecified(address)) return match_listener(address, end);
     return std::string(wire::is_ipv4(address) ? "meta nfproto ipv4" : "");
   };
-  std::string to_neighbors;
-  for (const auto& [name, endpoint] : policy.neighbors)
-    to_neighbors +=
-        match_listener(endpoint.address, "daddr") + " counter drop comment \"asks for a neighbour's metrics\"\n";
+  const std::string to_neighbors = rules_for_ends(
+      ends_of_links(policy), "ip daddr", "ip6 daddr", [](const Endpoint& end) { return to_text(end.address); },
+      R"(counter drop comment "asks for a neighbour's metrics")");
   return fmt::format(
       kRulesOfMetrics, fmt::arg("tun", is_one_of({tun})), fmt::arg("port", policy.metrics->port),
       fmt::arg("by_wires", wires.doubts.empty() ? rules_for(wires, "iif", "accept") : ""),
@@ -362,14 +389,11 @@ std::string rules_of_metrics(unsigned tun, const FirewallPolicy& policy, const W
 }  // namespace
 
 std::string firewall_rules(unsigned tun, const FirewallPolicy& policy, const Wires::Found& wires, bool clears_marks) {
-  std::string about_neighbors;
-  for (const auto& [name, endpoint] : policy.neighbors) about_neighbors += rule_for_errors_about(endpoint.address);
-  std::string from_other_ports;
-  for (const Endpoint& far_end : policy.bundles) {
-    from_other_ports += fmt::format("{} udp dport {} {} counter drop comment \"the same, of a bundle\"\n",
-                                    match_listener(far_end.address, "daddr"), far_end.port,
-                                    match_listener(policy.listen.address, "saddr"));
-  }
+  const std::string about_neighbors = rules_for_errors_about(ends_of_links(policy));
+  const std::string from_other_ports = rules_for_ends(
+      policy.bundles, "ip daddr . udp dport", "ip6 daddr . udp dport",
+      [](const Endpoint& end) { return fmt::format("{} . {}", to_text(end.address), end.port); },
+      match_listener(policy.listen.address, "saddr") + R"( counter drop comment "the same, of a bundle")");
   return fmt::format(
              kRules, fmt::arg("from_other_ports", from_other_ports),
              fmt::arg("clearing", clears_marks ? "ip dscp set cs0; ip6 dscp set cs0" : ""),

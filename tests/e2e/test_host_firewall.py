@@ -1,6 +1,7 @@
 """The host's own firewall is flushed, saved and loaded beside the router's."""
 import json
 import os
+import re
 import resource
 import select
 import socket
@@ -17,7 +18,7 @@ from test_egress_host import settle
 
 pytestmark = needs_root
 STRANGER = "203.0.113.9"
-GET_TABLES, GET_RULES = 1, 7
+GET_TABLES, GET_RULES, GET_ELEMENTS = 1, 7, 13
 LOCKED = "tallymesh_tally0_locked "
 OWN = "table inet own { chain c { type filter hook input priority 0; tcp dport 23 drop; }; }"
 
@@ -191,15 +192,20 @@ def test_the_firewall_is_made_beside_many_chains_that_keep_changing(tmp_path: Pa
         assert "is valid" in a.host.run(check, check=False, timeout=300)
 
 
-def listed(host: Host, question: int) -> bytes:
-    """The kernel's own answer about the router's rules, or about all tables. nft would begin again at each change."""
-    name = struct.pack("HH28s", 32, 1, LOCKED.encode())
+def listed(host: Host, question: int, of_set: bytes = b"") -> bytes:
+    """The kernel's own answer about the router's table, or about all tables. nft would begin again at each change."""
+    names = struct.pack("HH28s", 32, 1, LOCKED.encode()) + (struct.pack("HH12s", 16, 2, of_set) if of_set else b"")
     with host.socket(socket.AF_NETLINK, socket.SOCK_RAW, 12) as kernel:
-        kernel.send(struct.pack("IHHIIBxxx", 20 + len(name), 10 << 8 | question, 0x301, 0, 0, 1) + name)
+        kernel.send(struct.pack("IHHIIBxxx", 20 + len(names), 10 << 8 | question, 0x301, 0, 0, 1) + names)
         answer = b""
-        while answer[-20:-14] != struct.pack("IH", 20, 3):  # NLMSG_DONE
+        while answer[-20:-14] != struct.pack("IH", 20, 3) and answer[4:6] != struct.pack("H", 2):  # done, or an error
             answer += kernel.recv(1 << 16)
         return answer
+
+
+def rules_with_sets(host: Host) -> bytes:
+    rules = listed(host, GET_RULES)
+    return rules + b"".join(listed(host, GET_ELEMENTS, name) for name in set(re.findall(rb"__set\d+", rules)))
 
 
 def test_a_router_starts_and_guards_a_new_wire_beside_many_chains_that_keep_changing(tmp_path: Path) -> None:
@@ -211,8 +217,29 @@ def test_a_router_starts_and_guards_a_new_wire_beside_many_chains_that_keep_chan
         mesh.start()
         for process in (churn, a.process):  # so neither runs for long without the other
             a.host.run(f"taskset --all-tasks -pc {min(os.sched_getaffinity(0))} {process.pid}")
-        assert b"spare" not in listed(a.host, GET_RULES)
+        assert b"spare" not in rules_with_sets(a.host)
         a.host.run("ip link add spare up type veth; ip link set veth0 up; ip address add 198.18.1.3/24 dev spare")
-        eventually(lambda: b"spare" in listed(a.host, GET_RULES), "the new wire to be guarded")
+        eventually(lambda: b"spare" in rules_with_sets(a.host), "the new wire to be guarded")
         eventually(lambda: b"draft" not in listed(a.host, GET_TABLES), "the draft to go")
         assert churn.poll() is None
+
+
+@pytest.mark.parametrize("ipv6", [False, True], ids=["ipv4", "ipv6"])
+def test_a_hub_has_no_more_rules_than_a_leaf_and_its_saved_ruleset_loads(tmp_path: Path, ipv6: bool) -> None:
+    """The kernel tries one rule after the other, so each costs every packet something."""
+    links = {f"hub-n{n}": 1 for n in range(6)}
+    with Mesh(tmp_path, links, over_ipv6=links if ipv6 else ()) as mesh:
+        mesh.start()
+
+        def listing(router: Router, *wires: str) -> str:
+            def guarded() -> str:
+                table = router.host.run("nft list ruleset | sed -n '/^table inet tallymesh_tally0_locked/,/^}/p'")
+                return table if all(f'"{wire}"' in table for wire in wires) else ""
+            return eventually(guarded, "every wire to be guarded")
+
+        def rules_in(table: str) -> int:
+            return sum(chain.count("\n") for chain in re.findall(r"^\tchain .*?^\t}", table, re.M | re.S))
+
+        of_hub = listing(mesh["hub"], *(f"to-n{n}" for n in range(6)))
+        assert rules_in(of_hub) == rules_in(listing(mesh["n0"], "to-hub")) > 0
+        mesh["hub"].host.run(f"nft list ruleset > {tmp_path}/saved && unshare --net nft -f {tmp_path}/saved")
