@@ -29,4 +29,4 @@ In the one failure that was looked into, it gave 949 to 2,075 packets, 2,210 wer
 | 14 to 28, beside CI | 4 of 56 | 0 of 56, later and under less load |
 | 20 of each, side by side | 0 of 40 | 0 of 40 |
 
-The cause is not traced, and it may be new in 0.4.0. The test is unchanged.
+The cause was [overflow that nobody counted](bugs/overflow-left-out.md). The test is unchanged.

@@ -134,6 +134,29 @@ def test_the_loss_in_a_router_that_swallows_large_datagrams_is_not_called_none(t
         assert re.search(r"Hurt +acme: (up to )?[1-9]", tally("explain", "c", *sockets))
 
 
+def test_what_overflows_at_a_link_that_has_failed_and_slowed_down_is_allowed_for(tmp_path: Path) -> None:
+    """Ten customers lose alike, so none is protected."""
+    links = [{"ends": list(ends), "cost": 1, "delay_ms": 2} for ends in ("ab", "bc", "cd")]
+    cuts = [{"at_s": at, "cut": [["b", "c"]], "for_s": 0.4} for at in range(3, 13, 2)]
+    scenario = {
+        "duration_s": 45, "topology": {"routers": [{"name": name} for name in "abcd"], "links": links},
+        "traffic": {"pps_per_router": 0, "streams": [
+            {"name": f"c{n}", "from": "a", "to": "d", "pps": 100, "size": 1000, "stop_s": 20} for n in range(10)]},
+        "events": [*cuts, {"at_s": 14, "impair": {"links": [["b", "c"]], "capacity_mbps": 4}, "for_s": 3}],
+    }
+    (tmp_path / "scenario.yaml").write_text(yaml.safe_dump(scenario))
+    tally("sim", "run", tmp_path / "scenario.yaml", "--out", tmp_path / "run")
+    drops = {name: json.loads((tmp_path / f"run/routers/{name}/status.json").read_text())["counters"]["drops"]
+             for name in "ab"}
+    assert drops["b"]["overflow"] > 1000
+    streams = [json.loads(line) for line in (tmp_path / "run/streams.jsonl").read_text().splitlines()]
+    lost = sum(row["sent"] - row["delivered"] for row in streams) - sum(drops["a"].values())
+    story, = [story for story in json.loads(tally("explain", "--json", "--run", tmp_path / "run"))["verdicts"]
+              if story["id"] == "unstable:b:c"]
+    told = story["harm"] + story["untied_harm"]
+    assert sum(map(damage, told)) <= lost <= sum(damage(harm) + harm["unreported"] for harm in told)
+
+
 CUT: Row = {"at_s": 5, "cut": [["de", "pl"]], "for_s": 12}
 EARLIER_FAULTS: dict[str, Row] = {
     "cuts here and elsewhere": {

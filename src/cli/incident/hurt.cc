@@ -300,7 +300,9 @@ std::string Hurt::unknown_text() const {
   if (!full_books.empty())
     sentences.push_back(
         fmt::format("Only the {} worst counts are kept at {}.", limits::kMostHarms, in_words(full_books)));
-  sentences.emplace_back("Drops that a full queue owned up to are counted only for protected customers.");
+  sentences.emplace_back(
+      "Drops that a full queue owned up to are counted only for customers that are protected, or had lost packets on "
+      "that route.");
   return fmt::format("{}", fmt::join(sentences, " "));
 }
 

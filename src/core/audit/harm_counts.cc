@@ -16,8 +16,12 @@ using DamageKind = tally::Damage::Kind;
 constexpr Duration kIncidentGap = 3min;
 // Loss that goes on after so long may have another cause. Reports on one loss come closer together.
 constexpr Duration kPauseInLoss = 5s;
-// Counts of packets that may have arrived get only half of the room, so that they crowd out no known loss.
 constexpr size_t kMostOpenCounts = 8192;
+
+// Counts of packets that may have arrived get only half of the room, so that they crowd out no known loss.
+constexpr size_t room_for(bool is_reported) { return is_reported ? kMostOpenCounts : kMostOpenCounts / 2; }
+// Nor does ordinary overflow crowd out those.
+constexpr size_t kRoomForOverflow = kMostOpenCounts / 4;
 
 uint64_t& packets_of(Harm& harm, DamageKind kind) { return harm.packets[static_cast<size_t>(kind)]; }
 
@@ -57,9 +61,9 @@ uint32_t HarmCounts::generation_of(RouterId router) const {
 }
 
 // Null if there is no room.
-Harm* HarmCounts::count_on(const Route& route, Key key, tally::BucketId bucket, bool is_reported) {
+Harm* HarmCounts::count_on(const Route& route, Key key, tally::BucketId bucket, size_t most_open) {
   const Instant now = context_.clock.now();
-  const bool has_room = open_counts_ < (is_reported ? kMostOpenCounts : kMostOpenCounts / 2);
+  const bool has_room = open_counts_ < most_open;
   if (!has_room && !(routes_.contains(route) && routes_.at(route).by_key.contains(key))) return nullptr;
   Counts& counts = routes_[route];
   const auto [entry, is_first] = counts.by_key.try_emplace(key);
@@ -82,7 +86,7 @@ void HarmCounts::on_damage(const Route& route, const tally::Damage& damage) {
   const tally::Sender& sender = damage.sender;
   if (sender.is_copy || sender.customer == kAllCustomers) return;
   const Cause cause = damage.kind == DamageKind::kDropped ? Cause::kUnexplained : Cause::kForgery;
-  Harm* harm = count_on(route, {sender.customer, cause}, sender.bucket, damage.is_reported);
+  Harm* harm = count_on(route, {sender.customer, cause}, sender.bucket, room_for(damage.is_reported));
   if (!harm) return;
   (damage.is_reported ? packets_of(*harm, damage.kind) : harm->unreported) += damage.count;
   uint64_t& altered = packets_of(*harm, DamageKind::kAltered);
@@ -90,8 +94,21 @@ void HarmCounts::on_damage(const Route& route, const tally::Damage& damage) {
   place_forgery(route, *harm);
 }
 
+bool HarmCounts::has_other_harm(const Route& route, CustomerId customer) const {
+  const auto counts = routes_.find(route);
+  if (counts == routes_.end()) return false;
+  const auto& by_key = counts->second.by_key;
+  return std::any_of(by_key.lower_bound({customer, Cause{}}), by_key.lower_bound({customer, Cause::kOverflow}),
+                     [](const auto& entry) { return known_packets(entry.second) + entry.second.unreported > 0; });
+}
+
+// Ordinary overflow is all over a busy mesh. But a protected customer's may be a dropper's excuse, and what follows
+// other harm may have the same cause: a link that loses datagrams slows down, and then its queue drops.
 void HarmCounts::on_write_off(const Route& route, const tally::WriteOff& packet) {
-  Harm* harm = count_on(route, {packet.customer, packet.cause, packet.hop}, packet.bucket, packet.is_reported);
+  const bool is_ordinary = packet.cause == Cause::kOverflow && !packet.is_protected;
+  if (is_ordinary && !has_other_harm(route, packet.customer)) return;
+  Harm* harm = count_on(route, {packet.customer, packet.cause, packet.hop}, packet.bucket,
+                        is_ordinary ? kRoomForOverflow : room_for(packet.is_reported));
   if (!harm) return;
   ++(packet.is_reported ? packets_of(*harm, DamageKind::kDropped) : harm->unreported);
   if (packet.cause == Cause::kLinkFailure) harm->found_at = places_between(packet.hop, packet.hop + 1);

@@ -87,7 +87,8 @@ class HarmCounts {
 
   std::vector<uint32_t> generations_on(const Route& route) const;
   uint32_t generation_of(RouterId router) const;
-  Harm* count_on(const Route& route, Key key, tally::BucketId bucket, bool is_reported);
+  Harm* count_on(const Route& route, Key key, tally::BucketId bucket, size_t most_open);
+  bool has_other_harm(const Route& route, CustomerId customer) const;
   void end_at_pause(const Route& route, CustomerId customer, Harm& harm);
   Places accomplices(const Route& route, size_t first, size_t last) const;
   void place_forgery(const Route& route, Harm& harm);
