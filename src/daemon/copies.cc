@@ -57,7 +57,7 @@ void Copies::begin_round() {
   last_round_ = clock_();
   saves_at_last_round_ = book_.saves();
   const auto certificate = wire::Certificate::read(router_.certificate()).value_or(wire::Certificate());
-  CopyOwner::Round round{.harm = router_.harm_to_copy()};
+  CopyOwner::Round round{.harm = router_.harm_to_copy(), .liars = certificate.max_compromised};
   for (const auto& link : certificate.links) round.neighbors.push_back(link.neighbor);
   if (std::exchange(neighbors_, round.neighbors) != round.neighbors)
     asio::post(shelfs_thread_, [this, neighbors = neighbors_] { shelf_.keep_only(neighbors); });

@@ -12,7 +12,7 @@
 namespace tallymesh {
 namespace {
 
-constexpr size_t kHoldersWanted = 2;         // one may lie, or lose its disk too
+constexpr size_t kFewestHolders = 2;         // one may lose its disk too
 constexpr Duration kHoldersPatience = 100s;  // then the next neighbour is used too
 constexpr Duration kTimeToSettle = 50s;      // for what has come back to be durable, before it is noted as had
 constexpr Duration kRecoveryEnds = 10min;
@@ -26,6 +26,12 @@ uint64_t digest_of_harm(pb::Harm harm) {
   harm.clear_first_at();
   harm.set_last_at(std::floor(harm.last_at() / kLeastStepS));
   return short_digest_of(harm.SerializeAsString());
+}
+
+uint64_t digest_of_ends(const FileOffsets& ends) {
+  std::string listing;
+  for (const auto& [file, end] : ends) listing += file.filename().string() + ' ' + std::to_string(end) + '\n';
+  return short_digest_of(listing);
 }
 
 // Records repeat their customers' names, which are most of their bytes.
@@ -56,7 +62,8 @@ CopyOwner::CopyOwner(const std::filesystem::path& folder, const crypto::Secret& 
       box_(secret),
       progress_box_(crypto::derive(secret, "progress")),
       files_(files),
-      effects_(std::move(effects)) {
+      effects_(std::move(effects)),
+      recovered_ends_(files.recovered_ends()) {
   requests_ = short_digest_of(as_text(fresh_secret())) >> 32;  // an answer may be to the process before
 }
 
@@ -64,11 +71,12 @@ void CopyOwner::load_progress() {
   pb::CopyProgressFile stored;
   const auto text = progress_box_.decrypt(as_bytes(read_file_or_nothing(file_, 1 << 20)));
   if (!text || !wire::parse(stored, as_bytes(*text))) return;
+  const bool is_as_saved = stored.recovered() == digest_of_ends(recovered_ends_);
   for (const auto& [id, progress] : stored.holders()) {
     if (!files_.has(progress.sent())) continue;  // so the disk has lost what the holder may still have
     Holder& holder = holders_[wire::router_id(id)];
     holder.place = progress.place();
-    holder.told.position = progress.sent();
+    if (is_as_saved && !progress.has_late_counts()) holder.told.position = progress.sent();
   }
 }
 
@@ -80,17 +88,42 @@ void CopyOwner::save(Instant now) try {
     pb::CopyProgress& progress = (*stored.mutable_holders())[number(neighbor)];
     *progress.mutable_place() = holder.place;
     *progress.mutable_sent() = holder.told.position;
+    progress.set_has_late_counts(!holder.told.late.empty());
   }
+  stored.set_recovered(digest_of_ends(recovered_ends_));
   write_file(file_, progress_box_.encrypt(as_bytes(stored.SerializeAsString())));
   is_unsaved_ = false;
 } catch (const std::system_error&) {
   // The next round tries again.
 }
 
+// Only the new bytes, so a holder that plays old pages again cannot have more than those sent to the others.
+void CopyOwner::note_late_counts() {
+  if (!std::exchange(may_have_late_counts_, false)) return;
+  const FileOffsets before = std::exchange(recovered_ends_, files_.recovered_ends());
+  FileOffsets late;
+  for (const auto& [file, end] : recovered_ends_) {
+    const uintmax_t old_end = before.contains(file) ? before.at(file) : 0;
+    if (end != old_end) late[file] = old_end < end ? old_end : 0;
+  }
+  const auto add_to = [&](Told& told) {
+    std::erase_if(told.late, [&](const auto& one) { return !recovered_ends_.contains(one.first); });
+    if (told.position.file().empty()) return;  // all is yet to be sent
+    for (const auto& [file, offset] : late) {
+      uintmax_t& unsent = told.late.try_emplace(file, offset).first->second;
+      unsent = std::min(unsent, offset);
+    }
+  };
+  for (auto& [neighbor, holder] : holders_) {
+    add_to(holder.told);
+    if (holder.telling) add_to(*holder.telling);
+  }
+}
+
 bool CopyOwner::is_chosen(Instant now, RouterId neighbor) {
   size_t before = 0;
   for (const RouterId other : round_.neighbors) {
-    if (other == neighbor) return before < kHoldersWanted;
+    if (other == neighbor) return before < std::max(kFewestHolders, round_.liars + 1);
     const auto& failing_since = holders_[other].failing_since;
     before += !failing_since || now - *failing_since < kHoldersPatience;
   }
@@ -130,10 +163,13 @@ void CopyOwner::ask(Instant now, RouterId neighbor, std::string page) {
 
 void CopyOwner::send_page(Instant now, RouterId neighbor) {
   if (!is_chosen(now, neighbor)) return;
+  note_late_counts();
   Holder& holder = holders_.at(neighbor);
-  const Told told = holder.told.bytes < kBytesBetweenRetellings ? holder.told : Told{.position = holder.told.position};
-  CustomerFiles::Slice slice = files_.slice_after(told.position);
-  Told telling{.position = slice.end, .naming = told.naming, .bytes = told.bytes, .is_all = slice.is_last};
+  const Told told = holder.told.bytes < kBytesBetweenRetellings ? holder.told : Told();
+  CustomerFiles::Slice slice = files_.slice_after(holder.told.position);
+  Told telling{.position = slice.end, .late = holder.told.late, .naming = told.naming, .bytes = told.bytes};
+  if (slice.records.empty()) slice = files_.take_recovered_slice(telling.late);
+  telling.is_all = slice.is_last && telling.late.empty();
   pb::CopyPage page;
   if (!slice.records.empty()) {
     page.set_records(std::move(slice.records));
@@ -150,7 +186,13 @@ void CopyOwner::send_page(Instant now, RouterId neighbor) {
   if (page.ByteSizeLong() + kBoxRoom > kLargestCopyPage) page.clear_names();  // answers then claim less
   telling.bytes += page.records().size() + (page.records().empty() ? page.ByteSizeLong() : 0);
   holder.telling = std::move(telling);
-  ask(now, neighbor, box_.encrypt(as_bytes(compressed(page))));
+  ask(now, neighbor, boxed(page));
+}
+
+std::string CopyOwner::boxed(const pb::CopyPage& page) {
+  const crypto::Digest digest = crypto::sha256(as_bytes(page.SerializeAsString()));
+  if (digest != last_box_.first) last_box_ = {digest, box_.encrypt(as_bytes(compressed(page)))};
+  return last_box_.second;
 }
 
 // What does not open is passed over: it is forged, damaged or under an earlier key.
@@ -159,6 +201,7 @@ bool CopyOwner::take_page(Instant now, const std::string& page) {
   pb::CopyPage opened;
   if (!text || !decompress(*text, opened)) return true;
   recovered_at_ = now;
+  may_have_late_counts_ = true;
   const bool is_taken = files_.recover(opened);
   effects_.on_recovered({opened.harm().begin(), opened.harm().end()});
   return is_taken;

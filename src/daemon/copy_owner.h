@@ -1,4 +1,4 @@
-// Keeps a copy of this router's counts, and of who was hurt, at two neighbours, and takes back from any neighbour
+// Keeps a copy of this router's counts, and of who was hurt, at f + 1 neighbours, and takes back from any neighbour
 // what its own disk lacks. See journal/copies-at-neighbors.md.
 //
 // A holder has a row of pages, and stores a new one only behind the last. So an owner that has forgotten some, by a
@@ -22,8 +22,9 @@ class CopyOwner {
     std::function<void(std::vector<pb::Harm>)> on_recovered;
   };
   struct Round {
-    std::vector<RouterId> neighbors;  // the first two that answer and have room are the holders
+    std::vector<RouterId> neighbors;  // the first that answer and have room are the holders
     std::vector<pb::Harm> harm;
+    size_t liars = 0;  // f
   };
 
   CopyOwner(const std::filesystem::path& folder, const crypto::Secret& secret, CustomerFiles& files, Effects effects);
@@ -40,6 +41,7 @@ class CopyOwner {
   // What a holder has, or will have once it has stored the page that is on its way.
   struct Told {
     pb::CopyProgress::Position position;
+    FileOffsets late;  // but for what has come back since, which may lie before that position
     std::set<uint64_t> harm;
     std::optional<uint64_t> naming;
     size_t bytes = 0;  // since it was told all harm and names
@@ -59,9 +61,11 @@ class CopyOwner {
   };
 
   void save(Instant now);
+  void note_late_counts();
   bool is_chosen(Instant now, RouterId neighbor);
   void ask(Instant now, RouterId neighbor, std::string page = {});
   void send_page(Instant now, RouterId neighbor);
+  std::string boxed(const pb::CopyPage& page);
   bool take_page(Instant now, const std::string& page);
 
   std::filesystem::path file_;
@@ -74,6 +78,9 @@ class CopyOwner {
   uint64_t requests_ = 0;
   bool is_unsaved_ = false;
   std::optional<Instant> recovered_at_;
+  FileOffsets recovered_ends_;  // as far as the holders' `late` accounts for them
+  bool may_have_late_counts_ = false;
+  std::pair<crypto::Digest, std::string> last_box_;  // holders that are level get the same page
 };
 
 }  // namespace tallymesh

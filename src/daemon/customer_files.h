@@ -56,6 +56,9 @@ class CustomerFiles {
   // False once its file has gone, or has been cut short or replaced.
   bool has(const pb::CopyProgress::Position& position) const;
   Slice slice_after(const pb::CopyProgress::Position& position) const;
+  FileOffsets recovered_ends() const { return recovered_.ends(); }
+  // The next whole records of those recovered files, from those offsets, which it moves on or removes.
+  Slice take_recovered_slice(FileOffsets& unsent) const;
   // Keeps those of a copy's records that it lacks. False if they could not be written.
   bool recover(const pb::CopyPage& page);
   // Frees the memory by which that knows them.
@@ -70,6 +73,7 @@ class CustomerFiles {
   std::filesystem::path names_file() const { return folder_ / "customers.names"; }
   void begin_file();
   void write_names();
+  void name_recovered(const std::filesystem::path& file, Slice& slice) const;
   RecordIds& known_ids();
   double read_recovered(std::string_view customer, const FileReader& read_file_of_counts,
                         std::vector<CountedTime>& all);

@@ -50,8 +50,7 @@ CustomerFiles::Slice CustomerFiles::slice_after(const pb::CopyProgress::Position
     slice.end.set_head(head_of_counts(*file));
     slice.is_last = file + 1 == files.end() && read_part(*file, slice.end.offset(), 1).empty();
     if (file - files.begin() < recovered_files) {
-      slice.naming = RecoveredCounts::naming_in(*file);
-      slice.names = recovered_.names_of(slice.naming);
+      name_recovered(*file, slice);
     } else {
       slice.names = names_.digests_by(number_of(*file), [&] {
         const auto times = read_records(slice.records, [](const auto&) {});
@@ -62,6 +61,23 @@ CustomerFiles::Slice CustomerFiles::slice_after(const pb::CopyProgress::Position
     return slice;
   }
   return {.end = position};
+}
+
+CustomerFiles::Slice CustomerFiles::take_recovered_slice(FileOffsets& unsent) const {
+  Slice slice;
+  while (slice.records.empty() && !unsent.empty()) {
+    auto& [file, offset] = *unsent.begin();
+    slice.records = slice_of_counts(file, offset);
+    name_recovered(file, slice);
+    offset += slice.records.size();
+    if (slice.records.empty() || read_part(file, offset, 1).empty()) unsent.erase(unsent.begin());
+  }
+  return slice;
+}
+
+void CustomerFiles::name_recovered(const std::filesystem::path& file, Slice& slice) const {
+  slice.naming = RecoveredCounts::naming_in(file);
+  slice.names = recovered_.names_of(slice.naming);
 }
 
 CustomerFiles::RecordIds& CustomerFiles::known_ids() {

@@ -29,6 +29,15 @@ std::vector<std::filesystem::path> RecoveredCounts::earliest_first() const {
   return files_named(folder_, kRecoveredPrefix, ".records");
 }
 
+FileOffsets RecoveredCounts::ends() const {
+  FileOffsets ends;
+  for (const auto& file : earliest_first()) {
+    std::error_code error;
+    if (const uintmax_t size = std::filesystem::file_size(file, error); !error) ends[file] = size;
+  }
+  return ends;
+}
+
 std::filesystem::path RecoveredCounts::names_file(uint64_t naming) const {
   return folder_ / fmt::format("{}{}.names", kRecoveredPrefix, naming);
 }

@@ -15,6 +15,8 @@ namespace tallymesh {
 // A digest for each customer and prefix, in ascending order.
 using NameDigests = std::vector<uint64_t>;
 
+using FileOffsets = std::map<std::filesystem::path, uintmax_t>;
+
 uint64_t naming_of(const NameDigests& names);
 
 class RecoveredCounts {
@@ -23,6 +25,7 @@ class RecoveredCounts {
       : folder_(std::move(folder)), most_bytes_(most_bytes) {}
 
   std::vector<std::filesystem::path> earliest_first() const;
+  FileOffsets ends() const;
   // Returns the files that it has written. Throws std::system_error.
   std::vector<std::filesystem::path> add(const pb::CopyPage& page, const std::vector<pb::CustomerCounts>& records);
 

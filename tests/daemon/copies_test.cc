@@ -85,7 +85,7 @@ class ACopy : public testing::Test {
     }
   }
   void a_minute_passes() {
-    owner->begin_round(now += 1min, {{kHolders.begin(), kHolders.end()}, harm});
+    owner->begin_round(now += 1min, {{kHolders.begin(), kHolders.end()}, harm, liars});
     deliver();
   }
   void count(double from, int others = 0) {
@@ -110,6 +110,7 @@ class ACopy : public testing::Test {
   std::set<RouterId> silent;
   std::function<void(HoldersAnswer&)> lie;
   std::vector<pb::Harm> harm, harm_back;
+  size_t liars = 1;
   size_t bytes_sent = 0;
 };
 
@@ -244,6 +245,58 @@ TEST_F(ACopy, GoesToTwoNeighborsAndToAThirdWhileOneIsSilent) {
   silent.insert(kHolders[1]);
   lose_disk();
   EXPECT_EQ(sent(), 400);
+}
+
+TEST_F(ACopy, OutlastsAsManyLiarsAsTheMeshAllowsFor) {
+  liars = 2;
+  count(1000);
+  silent = {kHolders[0], kHolders[1]};
+  lose_disk();
+  EXPECT_EQ(sent(), 100);
+}
+
+// The first holder is away while the owner and the second lose their disks.
+class ACopyThatComesBackLate : public ACopy {
+ protected:
+  ACopyThatComesBackLate() {
+    for (int hour = 0; hour < 3; ++hour) count(3600 * hour);
+    silent = {kHolders[0], kHolders[2]};
+    empty_shelf(kHolders[1]);
+    lose_disk();
+    for (int n = 0; n < 20; ++n) count(20000 + 10 * n, 100);
+    silent = {kHolders[2]};
+    owner->on_channel_opened(now, kHolders[0]);
+    deliver();
+  }
+
+  uint64_t sent_by_the_second_holder() {
+    silent = {kHolders[0], kHolders[2]};
+    lose_disk();
+    return sent();
+  }
+};
+
+TEST_F(ACopyThatComesBackLate, GoesToTheOtherHolderWithoutAllElse) {
+  ASSERT_EQ(sent(), 2300);
+  const uintmax_t before = held_by(kHolders[1]);
+  a_minute_passes();
+  EXPECT_LT(held_by(kHolders[1]) - before, 1000);
+  EXPECT_EQ(sent_by_the_second_holder(), 2300);
+}
+
+TEST_F(ACopyThatComesBackLate, DoesSoThoughTheOwnerRestartsAtOnce) {
+  start();
+  a_minute_passes();
+  EXPECT_EQ(sent_by_the_second_holder(), 2300);
+}
+
+TEST_F(ACopyThatComesBackLate, DoesSoThoughThatIsAwayUntilTheOwnerHasRestarted) {
+  silent.insert(kHolders[1]);
+  count(30000);
+  silent.erase(kHolders[1]);
+  start();
+  a_minute_passes();
+  EXPECT_EQ(sent_by_the_second_holder(), 2400);
 }
 
 TEST_F(ACopy, IsSentOnlyWhatIsNewAlsoAfterARestart) {
