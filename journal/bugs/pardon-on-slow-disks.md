@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Second reader.** The test fails if a pardon empties the log. No test of the store noticed the loss of the rule of 250 ms, so `DatabaseTest.AStoreOnASlowDiskDoesNotEmptyItsLogWithThePulse` is new, and fails without it. The tester's script holds on real routers.
+**Second reader.** The test fails if a pardon empties the log. No test of the store noticed the loss of the rule of 250 ms, so `AStoresThread.OnASlowDiskDoesNotEmptyItsLogWithThePulse` is new, and fails without it. The tester's script holds on real routers.

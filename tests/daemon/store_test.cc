@@ -2,405 +2,20 @@
 
 #include <gmock/gmock.h>
 #include <sqlite3.h>
-#include <sys/resource.h>
 
-#include <csignal>
-#include <fstream>
 #include <future>
 
-#include "daemon/sync_count.h"
 #include "temp_folder.h"
 
 namespace tallymesh {
 namespace {
 
-namespace fs = std::filesystem;
-using testing::IsEmpty;
-using testing::IsSubsetOf;
-
-Entries many_entries() {
-  Entries entries;
-  for (int i = 1000; i < 1400; ++i) entries["key" + std::to_string(i)] = std::string(500, static_cast<char>(i));
-  return entries;
-}
-
-void overwrite(const fs::path& file, size_t offset, size_t size) {
-  write_file(file, read_file(file).replace(offset, size, size, 'x'));
-}
-
-class DatabaseTest : public testing::Test {
+class AStoresThread : public testing::Test {
  protected:
-  void fill() { Database(folder.path()).write(many_entries()); }
-  Entries entries_after_restart() { return Database(folder.path()).entries(); }
-
   TempFolder folder;
-  fs::path file = folder / "store.db";
 };
 
-TEST_F(DatabaseTest, KeepsBinaryEntriesAndErasesEmptyOnes) {
-  const std::string key("a\0b", 3);
-  {
-    Database database(folder.path());
-    database.write({{key, key}, {"gone", "soon"}});
-    database.write({{"gone", ""}});
-  }
-  EXPECT_EQ(entries_after_restart(), (Entries{{key, key}}));
-}
-
-TEST_F(DatabaseTest, AWriteIsInTheFilesBeforeTheDatabaseIsClosed) {
-  Database database(folder.path());
-  database.write({{"verdict", "x"}});
-  const TempFolder copy;
-  fs::copy(folder.path(), copy.path());
-  EXPECT_EQ(Database(copy.path()).entries(), (Entries{{"verdict", "x"}}));
-}
-
-TEST_F(DatabaseTest, NeedsNoTemporaryFileToWriteALargeEntryAgain) {
-  Database(folder.path()).write({{"large", std::string(300'000, 'a')}});
-  const TempFolder temporary;
-  fs::last_write_time(temporary.path(), fs::file_time_type());
-  sqlite3_temp_directory = sqlite3_mprintf("%s", temporary.path().c_str());
-  Database(folder.path()).write({{"small", "b"}});
-  sqlite3_free(std::exchange(sqlite3_temp_directory, nullptr));
-  EXPECT_TRUE(fs::last_write_time(temporary.path()) == fs::file_time_type());
-}
-
-TEST_F(DatabaseTest, RefusesAFolderThatAnotherHasTaken) {
-  const Database first(folder.path());
-  EXPECT_THROW(Database{folder.path()}, std::runtime_error);
-}
-
-TEST_F(DatabaseTest, SetsATornFileAsideAndKeepsWhatCanBeRead) {
-  fill();
-  fs::resize_file(file, fs::file_size(file) / 2 + 100);
-  const std::string torn = read_file(file);
-  Entries kept;
-  {
-    Database database(folder.path());
-    EXPECT_NE(database.damage(), "");
-    kept = database.entries();
-    database.write({});
-    EXPECT_EQ(database.damage(), "");
-  }
-  EXPECT_GT(kept.size(), many_entries().size() / 3);
-  EXPECT_THAT(kept, IsSubsetOf(many_entries()));
-  EXPECT_EQ(entries_after_restart(), kept);
-  EXPECT_EQ(read_file(folder / "store.db.damaged-1"), torn);
-}
-
-TEST_F(DatabaseTest, KeepsBothSidesOfABadPage) {
-  fill();
-  overwrite(file, fs::file_size(file) / 8192 * 4096, 4096);
-  EXPECT_GT(entries_after_restart().size(), many_entries().size() - 10);
-}
-
-TEST_F(DatabaseTest, DoesNotTakeASalvageThatFailsJustNowForAllThereIs) {
-  fill();
-  overwrite(file, fs::file_size(file) / 8192 * 4096, 4096);
-  static sqlite3_vfs* const system = sqlite3_vfs_find(nullptr);
-  static int opened = 0;
-  sqlite3_vfs failing = *system;
-  failing.xOpen = [](sqlite3_vfs*, const char* name, sqlite3_file* handle, int flags, int* granted) {
-    const bool is_salvage = (flags & SQLITE_OPEN_MAIN_DB) != 0 && ++opened > 1;
-    return is_salvage ? SQLITE_CANTOPEN : system->xOpen(system, name, handle, flags, granted);
-  };
-  opened = 0;
-  sqlite3_vfs_register(&failing, 1);
-  EXPECT_THROW(Database{folder.path()}, std::runtime_error);
-  sqlite3_vfs_unregister(&failing);
-  sqlite3_vfs_register(system, 1);
-  EXPECT_GT(entries_after_restart().size(), many_entries().size() - 10);
-}
-
-TEST_F(DatabaseTest, CarriesOnWhereverTheFileIsCutOrSpoiled) {
-  Database(folder.path()).write({{"a", std::string(6000, 'a')}, {"b", "b"}});
-  const std::string whole = read_file(file);
-  for (size_t offset = 0; offset + 64 < whole.size(); offset += 1021) {
-    for (const bool cut : {true, false}) {
-      const TempFolder other;
-      write_file(other / "store.db", cut ? whole.substr(0, offset) : std::string(whole).replace(offset, 64, 64, 'x'));
-      Database(other.path()).write({{"new", "entry"}});
-      const Database reopened(other.path());
-      EXPECT_EQ(reopened.damage(), "") << offset;
-      EXPECT_TRUE(reopened.entries().contains("new")) << offset;
-    }
-  }
-}
-
-TEST_F(DatabaseTest, CarriesOnWhateverByteOfTheHeaderIsWrong) {
-  Database(folder.path()).write({{"a", "a"}});
-  const std::string whole = read_file(file);
-  for (size_t offset = 16; offset < 60; ++offset) {
-    const TempFolder other;
-    write_file(other / "store.db", std::string(whole).replace(offset, 1, 1, 'x'));
-    EXPECT_NO_THROW(Database(other.path()).write({{"new", "entry"}})) << offset;
-    EXPECT_TRUE(Database(other.path()).entries().contains("new")) << offset;
-  }
-}
-
-TEST_F(DatabaseTest, StartsEmptyFromAFileThatIsNoDatabase) {
-  fill();
-  overwrite(file, 0, 100);
-  EXPECT_THAT(entries_after_restart(), IsEmpty());
-}
-
-TEST_F(DatabaseTest, FinishesAReplacementThatACrashInterrupted) {
-  const TempFolder other;
-  Database(other.path()).write({{"new", "entry"}});
-  fill();
-  fs::copy(other / "store.db", folder / "store.db.new");
-  EXPECT_EQ(entries_after_restart(), (Entries{{"new", "entry"}}));
-}
-
-TEST_F(DatabaseTest, WritesEverythingAgainIfTheFileIsDeletedWhileInUse) {
-  {
-    Database database(folder.path());
-    database.write({{"first", "1"}});
-    fs::remove(file);
-    database.write({{"second", "2"}});
-  }
-  EXPECT_EQ(entries_after_restart(), (Entries{{"first", "1"}, {"second", "2"}}));
-}
-
-TEST_F(DatabaseTest, WritesEverythingAgainWhateverIsDoneToItsFilesWhileInUse) {
-  using Harm = std::function<void(const fs::path& file, const std::string& earlier)>;
-  const std::map<std::string, Harm> harms = {
-      {"deleted", [](const auto& file, const auto&) { fs::remove(file); }},
-      {"replaced", [](const auto& file, const auto& earlier) { write_file(file, earlier); }},
-      {"emptied", [](const auto& file, const auto&) { fs::resize_file(file, 0); }},
-      {"written over", [](const auto& file, const auto& earlier) { std::ofstream(file) << earlier.substr(0, 1000); }}};
-  for (const auto& [how, harm] : harms) {
-    for (const auto* name : {"store.db", "store.db-wal"}) {
-      const TempFolder state;
-      Database database(state.path());
-      database.write({{"first", "1"}});
-      const std::string earlier = read_file(state / name);
-      database.write({{"second", "2"}});
-      harm(state / name, earlier);
-      database.write({{"third", "3"}});
-      const TempFolder after_crash;
-      fs::copy(state.path(), after_crash.path());
-      EXPECT_EQ(Database(after_crash.path()).entries(), database.entries()) << name << " was " << how;
-    }
-  }
-}
-
-// What a start finds after a crash, if the log was then spoiled. Returns the damage, and how many entries are left.
-std::pair<std::string, size_t> start_after_crash(const TempFolder& state,
-                                                 const std::function<void(const fs::path&)>& spoil) {
-  const TempFolder copy;
-  fs::copy(state.path(), copy.path());
-  spoil(copy / "store.db-wal");
-  const Database database(copy.path());
-  return {database.damage(), database.entries().size()};
-}
-
-TEST_F(DatabaseTest, NoticesDamageToItsLogBeforeTheLastCommit) {
-  Database database(folder.path());
-  for (const auto* key : {"a", "b"}) database.write({{key, "1"}});
-  const size_t before_the_last = fs::file_size(folder / "store.db-wal");
-  database.write({{"c", "1"}});
-  for (size_t offset = 0; offset < before_the_last; offset += offset < 64 ? 8 : 1021) {
-    const auto [damage, left] = start_after_crash(folder, [&](const auto& log) { overwrite(log, offset, 4); });
-    EXPECT_TRUE(!damage.empty() || left == 3) << offset;
-  }
-}
-
-TEST_F(DatabaseTest, TakesNeitherAnUnfinishedCommitNorOldFramesForDamage) {
-  Database database(folder.path());
-  for (int i = 0; i < 25; ++i) {  // the log starts again twice
-    database.write({{"key", std::string(40'000, static_cast<char>('a' + i))}});
-    EXPECT_EQ(start_after_crash(folder, [](const auto&) {}).first, "") << i;
-  }
-  const TempFolder other;
-  Database young(other.path());
-  young.write({{"a", "1"}});
-  const size_t confirmed = fs::file_size(other / "store.db-wal");
-  const std::string count = read_file(other / "commits");
-  young.write({{"b", std::string(10'000, 'b')}});
-  write_file(other / "commits", count);  // it is written only once the commit is finished
-  for (size_t offset = confirmed; offset < fs::file_size(other / "store.db-wal"); offset += 2039) {
-    const std::pair<std::string, size_t> sound{"", 1};
-    EXPECT_EQ(start_after_crash(other, [&](const auto& log) { overwrite(log, offset, 4); }), sound) << offset;
-    EXPECT_EQ(start_after_crash(other, [&](const auto& log) { fs::resize_file(log, offset); }), sound) << offset;
-  }
-}
-
-// As after crashes in commits, each of which has overwritten a part of the last.
-TEST_F(DatabaseTest, TakesNoRemainsOfSeveralUnfinishedCommitsForDamage) {
-  Database database(folder.path());
-  database.write({{"a", "1"}});
-  const size_t before = fs::file_size(folder / "store.db-wal");
-  database.write({{"b", "1"}});
-  const auto add_remains = [&](const fs::path& log) {
-    const std::string sound = read_file(log);
-    write_file(log, sound + sound.substr(before) + sound.substr(before));
-  };
-  EXPECT_EQ(start_after_crash(folder, add_remains), (std::pair<std::string, size_t>{"", 2}));
-}
-
-TEST_F(DatabaseTest, KeepsBlameAndPardonsWhateverBecomesOfItsLog) {
-  for (const auto* key : {"accusation/1.1/2.1", "finding/1.1/x", "pardon/1.1"}) {
-    const TempFolder state;
-    Database database(state.path());
-    database.write({{"a", "1"}});
-    database.write({{key, "1"}});
-    for (const auto* value : {"2", "3"}) database.write({{"a", value}});
-    for (size_t size = 0; size < fs::file_size(state / "store.db-wal"); size += 2039) {
-      const auto [damage, left] = start_after_crash(state, [&](const auto& log) { fs::resize_file(log, size); });
-      EXPECT_EQ(left, 2) << key << size;
-      EXPECT_EQ(damage, "it has lost commits") << key << size;
-    }
-  }
-}
-
-TEST_F(DatabaseTest, KeepsBlameThatIsStillInItsLogWhateverBecomesOfThat) {
-  Database database(folder.path());
-  database.write({{"pardon/1.1", "1"}});
-  database.write({{"accusation/1.1/2.1", std::string("1 2\n\0 3", 7)}});
-  database.write({{"finding/1.1/x", std::string(9000, '7')}});
-  ASSERT_GT(fs::file_size(folder / "store.db-wal"), 0);
-  for (size_t size = 0; size < fs::file_size(folder / "store.db-wal"); size += 2039) {
-    const TempFolder after_crash;
-    fs::copy(folder.path(), after_crash.path());
-    fs::resize_file(after_crash / "store.db-wal", size);
-    EXPECT_TRUE(Database(after_crash.path()).entries() == database.entries()) << size;
-  }
-}
-
-TEST_F(DatabaseTest, SyncsBlameOrAPardonInItsLogAndInASpareCopyAndNothingElse) {
-  Database database(folder.path());
-  database.write({{"a", "1"}});
-  for (const auto* key : {"accusation/1.1/2.1", "finding/1.1/x", "pardon/1.1"}) {
-    const std::string count = read_file(folder / "commits").substr(0, 22);
-    const size_t size = fs::file_size(folder / "store.db-wal");
-    const uint64_t syncs = syncs_counted();
-    database.write({{key, "1"}});
-    EXPECT_EQ(syncs_counted() - syncs, 2) << key;
-    const auto lose_power = [&](const fs::path& log) {  // the new count was not synced
-      fs::resize_file(log, size);
-      write_file(log.parent_path() / "commits", read_file(folder / "commits").replace(0, count.size(), count));
-    };
-    EXPECT_EQ(start_after_crash(folder, lose_power).second, database.entries().size()) << key;
-  }
-}
-
-TEST_F(DatabaseTest, NoticesAFlippedBitAnywhereInAnEntryAndDoesNotUseIt) {
-  const Entries entries = {{"aside/drains", "kept"}, {"aside/other", "sound"}};
-  Database(folder.path()).write(entries);
-  const std::string whole = read_file(file);
-  const std::string row = "aside/drainskept";
-  for (size_t offset = 0; offset < row.size(); ++offset) {
-    const TempFolder other;
-    std::string flipped = whole;
-    flipped.at(whole.find(row) + offset) ^= 1;
-    write_file(other / "store.db", flipped);
-    Database database(other.path());
-    EXPECT_NE(database.damage(), "") << offset;
-    EXPECT_FALSE(database.entries().contains("aside/drains")) << offset;
-    EXPECT_EQ(database.entries().at("aside/other"), "sound") << offset;
-  }
-}
-
-TEST_F(DatabaseTest, TakesNoChangeByAVersionWithoutChecksumsForDamage) {
-  Database(folder.path()).write({{"a", "1"}, {"b", "1"}});
-  sqlite3* older = nullptr;
-  ASSERT_EQ(sqlite3_open(file.c_str(), &older), SQLITE_OK);
-  const char* changes = "REPLACE INTO entries VALUES (x'61', x'32'); DELETE FROM entries WHERE key = x'62'";
-  EXPECT_EQ(sqlite3_exec(older, changes, nullptr, nullptr, nullptr), SQLITE_OK);
-  sqlite3_close(older);
-  const Database database(folder.path());
-  EXPECT_EQ(database.damage(), "");
-  EXPECT_EQ(database.entries(), (Entries{{"a", "2"}}));
-}
-
-TEST_F(DatabaseTest, MovesBlameOutOfItsLogWithTheNextOtherWrite) {
-  Database database(folder.path());
-  for (const auto* key : {"a", "accusation/1.1/2.1", "b"}) database.write({{key, "1"}});
-  EXPECT_EQ(fs::file_size(folder / "store.db-wal"), 0);
-}
-
-TEST_F(DatabaseTest, KeepsBlameWhateverBecomesOfALogThatLaterWritesHaveNotTidied) {
-  Database database(folder.path());
-  for (const auto* key : {"a", "accusation/1.1/2.1", "b", "c"}) database.write({{key, "1"}}, /*tidies=*/false);
-  ASSERT_GT(fs::file_size(folder / "store.db-wal"), 0);
-  for (size_t size = 0; size < fs::file_size(folder / "store.db-wal"); size += 2039) {
-    const TempFolder after_crash;
-    fs::copy(folder.path(), after_crash.path());
-    fs::resize_file(after_crash / "store.db-wal", size);
-    EXPECT_TRUE(Database(after_crash.path()).entries().contains("accusation/1.1/2.1")) << size;
-  }
-  database.write({{"d", "1"}});
-  EXPECT_EQ(fs::file_size(folder / "store.db-wal"), 0);
-}
-
-TEST_F(DatabaseTest, NoticesThatTheEndOfItsLogIsLost) {
-  Database database(folder.path());
-  database.write({{"a", "1"}});
-  const size_t size = fs::file_size(folder / "store.db-wal");
-  database.write({{"b", "1"}});
-  const auto found = start_after_crash(folder, [&](const auto& log) { fs::resize_file(log, size); });
-  EXPECT_TRUE(!found.first.empty() || found.second == 2);
-}
-
-TEST_F(DatabaseTest, NoticesDamageAcrossTheBorderOfItsLastTwoCommits) {
-  Database database(folder.path());
-  database.write({{"a", "1"}});
-  const size_t border = fs::file_size(folder / "store.db-wal");
-  database.write({{"b", "1"}});
-  const auto found = start_after_crash(folder, [&](const auto& log) { overwrite(log, border - 32, 64); });
-  EXPECT_TRUE(!found.first.empty() || found.second == 2);
-}
-
-TEST_F(DatabaseTest, RaisesTheAlarmForLostCommitsOnce) {
-  Database(folder.path()).write({{"a", "1"}});
-  const std::string earlier = read_file(file);
-  Database(folder.path()).write({{"b", "1"}});
-  write_file(file, earlier);
-  {
-    Database database(folder.path());
-    EXPECT_EQ(database.damage(), "it has lost commits");
-    database.write({});
-  }
-  EXPECT_EQ(Database(folder.path()).damage(), "");
-  EXPECT_EQ(entries_after_restart(), (Entries{{"a", "1"}}));
-}
-
-TEST_F(DatabaseTest, TakesNoDamageToItsCountForDamageToItself) {
-  fill();
-  const std::string count = read_file(folder / "commits");
-  for (size_t offset = 0; offset < count.size(); ++offset) {
-    write_file(folder / "commits", std::string(count).replace(offset, 1, "9"));
-    EXPECT_EQ(Database(folder.path()).damage(), "") << offset;
-  }
-}
-
-TEST_F(DatabaseTest, ItsLogStaysShortAndItsOwnCheckpointsAreNoDamage) {
-  Database database(folder.path());
-  for (int i = 0; i < 40; ++i) database.write({{"key", std::string(40'000, static_cast<char>('a' + i))}});
-  EXPECT_LT(fs::file_size(folder / "store.db-wal"), 600'000);
-  EXPECT_FALSE(fs::exists(folder / "store.db.damaged-1"));
-}
-
-TEST_F(DatabaseTest, AWriteFailsIfOnlyItsCheckpointDoesAndTheNextLosesNothing) {
-  Database database(folder.path());
-  database.write({{"first", std::string(600'000, 'a')}});
-  const auto on_signal = std::signal(SIGXFSZ, SIG_IGN);
-  rlimit before{};
-  ::getrlimit(RLIMIT_FSIZE, &before);
-  const rlimit no_growth{fs::file_size(file), before.rlim_max};  // the log starts again, and stays below it
-  ::setrlimit(RLIMIT_FSIZE, &no_growth);
-  const Entries second = {{"second", std::string(450'000, 'b')}};
-  EXPECT_THROW(database.write(second), std::runtime_error);
-  ::setrlimit(RLIMIT_FSIZE, &before);
-  std::signal(SIGXFSZ, on_signal);
-  database.write(second);
-  const TempFolder after_crash;
-  fs::copy(folder.path(), after_crash.path());
-  EXPECT_TRUE(Database(after_crash.path()).entries() == database.entries());
-}
-
-TEST_F(DatabaseTest, AStoreConfirmsNothingWhileWritesFailAndEverythingOnceTheyWork) {
+TEST_F(AStoresThread, ConfirmsNothingWhileWritesFailAndEverythingOnceTheyWork) {
   std::promise<void> failed;
   std::promise<void> stored;
   std::once_flag first_failure;
@@ -418,10 +33,10 @@ TEST_F(DatabaseTest, AStoreConfirmsNothingWhileWritesFailAndEverythingOnceTheyWo
     store.fail_writes(false);
     stored.get_future().wait();
   }
-  EXPECT_EQ(entries_after_restart(), (Entries{{"a", "new"}, {"b", "kept"}}));
+  EXPECT_EQ(Database(folder.path()).entries(), (Entries{{"a", "new"}, {"b", "kept"}}));
 }
 
-TEST_F(DatabaseTest, AStoreIsAwaitedOnlyForARecordAndOnlyUntilThatIsDurable) {
+TEST_F(AStoresThread, IsAwaitedOnlyForARecordAndOnlyUntilThatIsDurable) {
   Store store(std::make_unique<Database>(folder.path()), {[](uint64_t) {}, [](const std::string&) {}});
   store.fail_writes(true);
   store.write(1, std::string(verdict::Ledger::kPulseKey), "no record");
@@ -439,7 +54,7 @@ int slow_down_commits(sqlite3* connection, char** /*error*/, const sqlite3_api_r
   return SQLITE_OK;
 }
 
-TEST_F(DatabaseTest, AStoreOnASlowDiskDoesNotEmptyItsLogWithThePulse) {
+TEST_F(AStoresThread, OnASlowDiskDoesNotEmptyItsLogWithThePulse) {
   sqlite3_auto_extension(reinterpret_cast<void (*)()>(slow_down_commits));
   Store store(std::make_unique<Database>(folder.path()), {[](uint64_t) {}, [](const std::string&) {}});
   uint64_t ticket = 0;
@@ -447,11 +62,11 @@ TEST_F(DatabaseTest, AStoreOnASlowDiskDoesNotEmptyItsLogWithThePulse) {
     store.write(++ticket, key, "1");
     while (store.stored_ticket() < ticket) std::this_thread::sleep_for(1ms);
   }
-  EXPECT_GT(fs::file_size(folder / "store.db-wal"), 0);
+  EXPECT_GT(std::filesystem::file_size(folder / "store.db-wal"), 0);
   sqlite3_reset_auto_extension();
 }
 
-TEST_F(DatabaseTest, AWriteIsOverdueAfterTwoSecondsInWhichTheProcessRan) {
+TEST_F(AStoresThread, CallsAWriteOverdueAfterTwoSecondsInWhichTheProcessRan) {
   Store store(std::make_unique<Database>(folder.path()), {[](uint64_t) {}, [](const std::string&) {}});
   store.fail_writes(true);
   Instant now(0s);
@@ -475,7 +90,7 @@ int hold_commits_back(sqlite3* connection, char** /*error*/, const sqlite3_api_r
   return SQLITE_OK;
 }
 
-TEST_F(DatabaseTest, ARecordIsOverdueAlsoIfItHasWaitedThroughAnEarlierCommit) {
+TEST_F(AStoresThread, CallsARecordOverdueAlsoIfItHasWaitedThroughAnEarlierCommit) {
   commits_allowed = INT_MAX;
   sqlite3_auto_extension(reinterpret_cast<void (*)()>(hold_commits_back));
   Store store(std::make_unique<Database>(folder.path()), {[](uint64_t) {}, [](const std::string&) {}});

@@ -17,15 +17,8 @@ pb::Event make(std::string_view name, std::string_view detail = {}) {
 }  // namespace
 
 pb::Event event_about(const verdict::Exclusion& exclusion, const routing::Topology& topology) {
-  const auto [id, shown] = as_shown(exclusion, topology);
-  pb::Event event = make("", exclusion.detail);
-  event.set_id(id);
-  event.set_verdict(std::string(verdict::name_of(exclusion.verdict)));
-  for (const auto& router : shown.routers) event.add_routers(router.name);
-  for (const auto& router : shown.routers) event.add_ids(number(router.id));
-  if (is_blame(exclusion.verdict)) {
-    for (const auto& router : shown.routers) event.add_generations(router.generation);
-  }
+  pb::Event event = make("");
+  describe_verdict(exclusion, topology, event);
   return event;
 }
 

@@ -21,6 +21,20 @@ std::string name_with_id(const verdict::Record::Party& router);
 // With the names that an operator is to see, and the id that they make.
 std::pair<std::string, verdict::Exclusion> as_shown(verdict::Exclusion exclusion, const routing::Topology& topology);
 
+// Into an event or a status's exclusion, whose fields for it have the same names.
+template <typename Message>
+void describe_verdict(const verdict::Exclusion& exclusion, const routing::Topology& topology, Message& out) {
+  const auto [id, shown] = as_shown(exclusion, topology);
+  out.set_id(id);
+  out.set_verdict(std::string(verdict::name_of(exclusion.verdict)));
+  out.set_detail(exclusion.detail);
+  for (const auto& router : shown.routers) {
+    out.add_routers(router.name);
+    out.add_ids(number(router.id));
+    if (is_blame(exclusion.verdict)) out.add_generations(router.generation);
+  }
+}
+
 // Keeps those proofs on the disk for as long as the blame stands, since the blame is there too, and the map is not.
 class NamesakeBook {
  public:
