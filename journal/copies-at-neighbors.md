@@ -49,4 +49,32 @@ At every check the count was exactly the packets sent in the time that the answe
 Links became `unstable` only between routers that were killed again and again. By reading, no nonce serves two texts, and a neighbour's work and storage are bounded.
 
 **One find: what comes back late has only one copy.** Holder y was off while the owner and holder z lost their disks. The owner copied its new counts to z, and then got the old ones from y. When y was off again 85 s later and the disk was lost, z had only the new ones. The answer said so.
-Recovered files come first in the order of copying, and z's position had passed them. To begin again at the other holders, once a holder has brought something new, would mend it.
+Recovered files come first in the order of copying, and z's position had passed them.
+
+## Late counts, and `f` + 1 holders
+
+| for what comes back late | outcome |
+|---|---|
+| Begin again at the other holders | Not built. A holder that plays one old page at a time could keep the others busy with 64 MB, and new counts wait behind that |
+| **Send them just the bytes by which the recovered files have grown** | After what is new. The list is only in memory: the progress file says whether there is one, and has a digest of those files. If a restart finds either amiss, all is sent again |
+
+Two holders were chosen for their cost, so two liars could withhold everything in a mesh that allows for five. There are `f` + 1, and at least two. Holders that are level get the same page, which is compressed and encrypted once.
+
+| a minute of an owner with 2,000 busy customers, and of its holders; three runs of 120 rounds | bytes | CPU |
+|---|---|---|
+| two holders, each page made twice | 18.5 KB | 3.2 to 4.0 ms |
+| two, made once | 18.5 KB | 2.6 ms |
+| six, made six times | 55.6 KB | 9.2 to 10.0 ms |
+| **six, made once** | 55.6 KB | 4.2 to 5.1 ms |
+
+If all of Harrowgate's 640 routers were such edges, that would be 0.05 cores in place of 0.04, and 0.01% of their data, without the cost of the datagrams. That was reckoned, and not run. A router holds three times as many copies.
+
+## A lost key
+
+No design was found that is both simple and sound. These were weighed, and none was built.
+
+| option | why not |
+|---|---|
+| The new key's certificate carries the old secret, which the operator can work out by a key exchange | That opens the pages, but does not show who wrote them. A key that is lost may be stolen, and a thief with one lying holder could then make up any counts. Today the answer names a gap |
+| The same, and believe only what `f` + 1 holders give alike | That takes 2`f` + 1 holders, and a vote on each record, as their pages differ |
+| Shares of the secret at the neighbours | The same doubt. And libsodium has no threshold scheme, and 2`f` + 1 neighbours would be needed |
