@@ -24,6 +24,7 @@ A source on the routes left three holes, since [not everything asks the route](b
 | option | outcome |
 |---|---|
 | **The device borrows the host's best IPv4 address, unless FRR would mistake it** | Mends all three, and gives a routing daemon's IPv4 routes their source. [Two stay](bugs/nat-needs-an-address-on-tally0.md) where it may not borrow |
+| **And where the host translates, and has no FRR** | Mends those two on such a host |
 | It always borrows | With an IPv4 session that carries IPv6, FRR gave a customer on `vlan10` the next hop of `tally0` |
 | A placeholder that is not a loopback address, and a source on every route | Not built. It would mend `redirect` and `route_localnet`, and not `masquerade` |
 

@@ -5,6 +5,7 @@
 #include <libmnl/libmnl.h>
 #include <linux/netfilter.h>
 #include <linux/netfilter/nf_tables.h>
+#include <linux/netfilter/nf_tables_compat.h>
 #include <linux/netfilter/nfnetlink.h>
 #include <linux/netfilter/nfnetlink_conntrack.h>
 #include <nftables/libnftables.h>
@@ -17,6 +18,8 @@
 
 namespace tallymesh {
 namespace {
+
+constexpr int kMostReadings = 3;  // of all rules, while other programs keep changing them
 
 std::mutex nftables_mutex;  // the library has state that its contexts share
 
@@ -216,6 +219,29 @@ bool has_tracked_connections() {
     has_any = count.size() == sizeof(uint32_t) && load<uint32_t>(count.data()) != 0;
   });
   return has_any;
+}
+
+bool translates_to_devices_addresses() try {
+  const std::string what = "read the host's rules";
+  const auto does_so = [](Bytes step) {
+    std::string name = name_in(step, NFTA_EXPR_NAME);
+    if (name == "target") name = name_in(value_of(step, NFTA_EXPR_DATA), NFTA_TARGET_NAME);
+    return name == "masq" || name == "redir" || name == "MASQUERADE" || name == "REDIRECT";
+  };
+  bool has_any = false;
+  const auto look = [&](const nlmsghdr& rule) {
+    const Bytes steps = value_of(payload_after(rule, sizeof(nfgenmsg)), NFTA_RULE_EXPRESSIONS);
+    has_any = has_any || std::ranges::any_of(values_of(steps, NFTA_LIST_ELEM), does_so);
+  };
+  const Descriptor socket = open_nftables(what);
+  for (const uint8_t family : {NFPROTO_IPV4, NFPROTO_INET}) {
+    const Buffer question =
+        netfilter_request(NFNL_SUBSYS_NFTABLES << 8 | NFT_MSG_GETRULE, NLM_F_DUMP, {.nfgen_family = family});
+    for (int tries = 0; tries < kMostReadings && !has_any && !read_dump(socket.get(), question, look, what);) ++tries;
+  }
+  return has_any;
+} catch (const std::system_error&) {
+  return false;
 }
 
 Descriptor open_nftables(const std::string& what) {

@@ -35,6 +35,9 @@ std::string is_one_of(const std::set<unsigned>& devices);
 // Whether the kernel tracks any connection now. False if it cannot be asked.
 bool has_tracked_connections();
 
+// Whether any rule is a `masquerade` or `redirect`, also of iptables-nft. False if the kernel cannot be asked.
+bool translates_to_devices_addresses();
+
 // The rest throws std::runtime_error, saying that `what` could not be done.
 Descriptor open_nftables(const std::string& what);
 

@@ -1,11 +1,13 @@
 #include "daemon/own_routes.h"
 
 #include <absl/container/flat_hash_map.h>
+#include <fmt/format.h>
 
 #include "daemon/host_routes.h"
 #include "daemon/interfaces.h"
 #include "daemon/log.h"
 #include "daemon/netlink.h"
+#include "daemon/nftables.h"
 #include "daemon/process.h"
 #include "operator/mesh_routes.h"
 
@@ -59,7 +61,11 @@ OwnRoutes::Terms::Terms(const DaemonConfig& config) {
 }
 
 OwnRoutes::OwnRoutes(unsigned device, const DaemonConfig& config, Alarm alarm)
-    : device_(device), alarm_(std::move(alarm)), terms_(config), discards_(config) {}
+    : device_(device),
+      alarm_(std::move(alarm)),
+      terms_(config),
+      discards_(config),
+      other_ways_(other_ways_shown_by(discards_.visible())) {}
 
 void OwnRoutes::start() {
   look_and_report();
@@ -101,6 +107,23 @@ void OwnRoutes::add_last_resorts(const LastResorts& news) {
   if (!unread_last_resorts_) unread_last_resorts_.emplace();
   unread_last_resorts_->add(news);
   news_.notify_one();
+}
+
+void OwnRoutes::set_other_ways(OtherWays ways) {
+  const std::lock_guard lock(news_mutex_);
+  if (ways == other_ways_) return;
+  other_ways_ = std::move(ways);
+  has_news_ = true;
+  news_.notify_one();
+}
+
+OtherWays OwnRoutes::other_ways() {
+  const std::lock_guard lock(news_mutex_);
+  return other_ways_;
+}
+
+void OwnRoutes::on_frr_seen() {
+  if (!has_seen_frr_.exchange(true)) on_news();
 }
 
 // Whether the last look would have gone otherwise.
@@ -183,11 +206,15 @@ std::string OwnRoutes::look(bool is_trial) {
   std::string refusal;
   absl::flat_hash_set<wire::Prefix> held;
   absl::flat_hash_set<wire::Prefix> refused;
+  const OtherWays ways = other_ways();  // first, as the last resorts among them are told earlier
   read_last_resorts();
   const LastResorts shown = last_resorts_ ? LastResorts() : LastResorts::shown_by(own);
   const LastResorts& last_resorts = last_resorts_ ? *last_resorts_ : shown;
   const Prefixes prefixes = wanted_prefixes(last_resorts);
-  for (const PlainRoute& route : routes_for(prefixes, sources, last_resorts)) {
+  const Prefixes exposed = not_within(exposed_next_hops(ways, prefixes, last_resorts), terms_.fallbacks);
+  Prefixes routed = prefixes;
+  std::ranges::copy(exposed, std::back_inserter(routed));
+  for (const PlainRoute& route : routes_for(routed, sources, last_resorts)) {
     const auto there = found.extract({route.prefix, route.metric});
     const bool is_main = route.metric == kMetric;
     if (!there && is_main && held_.contains(route.prefix)) has_lost_ = true;
@@ -205,6 +232,7 @@ std::string OwnRoutes::look(bool is_trial) {
   held_ = std::move(held);
   refused_ = std::move(refused);
   if (std::string why = put_discards_under(prefixes, last_resorts); !why.empty()) refusal = std::move(why);
+  if (std::string why = put_null_routes_under(exposed); !why.empty()) refusal = std::move(why);
   for (const auto& [key, route] : found) remove_route(device_, route);
   is_first_look_ = false;
   return refusal;
@@ -220,14 +248,36 @@ std::string OwnRoutes::put_discards_under(const Prefixes& prefixes, const LastRe
   return discards_.keep_only(not_within(prefixes, terms_.fallbacks), last_resorts, last_resorts_.has_value());
 }
 
+// Few hosts need any, and to list them takes the kernel through its whole table.
+std::string OwnRoutes::put_null_routes_under(const Prefixes& exposed) {
+  may_have_null_routes_ |= !exposed.empty();
+  std::string refusal = may_have_null_routes_ ? discards_.keep_visible(exposed) : "";
+  may_have_null_routes_ = !exposed.empty();
+  return refusal;
+}
+
+// Only the device's own address serves `masquerade` and `redirect`. FRR counts for good, as it may only be restarting.
+void OwnRoutes::serve_translation(MeshSources& sources) {
+  const bool is_wanted = sources.is_certified && sources.ipv4 && translates_to_devices_addresses();
+  if (is_wanted && is_frr_running()) has_seen_frr_ = true;
+  const bool is_unserved = is_wanted && has_seen_frr_;
+  if (is_wanted && !is_unserved) std::swap(sources.borrowed, sources.ipv4);
+  if (std::exchange(is_translation_unserved_, is_unserved) || !is_unserved) return;
+  alarm_(
+      fmt::format("this host's `masquerade` or `redirect` may lose packets on {0}, which cannot borrow {1} beside FRR; "
+                  "put a certified address on lo or {0}, or use `snat` and `dnat`",
+                  device_name(device_), to_text(*sources.ipv4)));
+}
+
 // The former ones go last, or the device would be left with none.
-MeshSources OwnRoutes::mend_addresses() const {
+MeshSources OwnRoutes::mend_addresses() {
   const auto is_current = [&](const AssignedAddress& one) {
     return !is_first_look_ || one.device != device_ || one.metric != kFormerMetric || is_lent(one.subnet);
   };
   std::vector<AssignedAddress> current, former;
   for (const AssignedAddress& one : read_addresses()) (is_current(one) ? current : former).push_back(one);
-  const MeshSources sources = sources_into_mesh(current, device_, terms_.certified, others_);
+  MeshSources sources = sources_into_mesh(current, device_, terms_.certified, others_);
+  serve_translation(sources);
   lend_address(current, device_, sources.borrowed);
   for (const AssignedAddress& one : former)
     remove_address(device_, one.address, one.address, "take an address from " + device_name(device_));

@@ -284,13 +284,14 @@ bool is_unicast_route_of_bird(const nlmsghdr& message) {
   return route.rtm_protocol == RTPROT_BIRD && route.rtm_type == RTN_UNICAST;
 }
 
-bool is_null_route_of_frr(const nlmsghdr& message) {
+bool is_of_frr(const nlmsghdr& message) {
   constexpr uint8_t kLastOfFrr = 198;  // from RTPROT_BGP on, each of its daemons has a number (frr.conf in rt_protos.d)
-  const uint8_t protocol = header_of<rtmsg>(message).rtm_protocol;
-  const bool is_of_frr =
-      protocol == RTPROT_ZEBRA || protocol == RTPROT_BABEL || (protocol >= RTPROT_BGP && protocol <= kLastOfFrr);
-  return is_of_frr && discards(message);
+  const bool is_object = message.nlmsg_type == RTM_NEWNEXTHOP || message.nlmsg_type == RTM_DELNEXTHOP;
+  const uint8_t protocol = is_object ? header_of<nhmsg>(message).nh_protocol : header_of<rtmsg>(message).rtm_protocol;
+  return protocol == RTPROT_ZEBRA || protocol == RTPROT_BABEL || (protocol >= RTPROT_BGP && protocol <= kLastOfFrr);
 }
+
+bool is_null_route_of_frr(const nlmsghdr& message) { return is_of_frr(message) && discards(message); }
 
 bool discards(const nlmsghdr& message) {
   const uint8_t type = header_of<rtmsg>(message).rtm_type;

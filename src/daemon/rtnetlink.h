@@ -49,6 +49,9 @@ bool is_unicast_route_of_bird(const nlmsghdr& message);
 bool is_null_route_of_frr(const nlmsghdr& message);
 bool discards(const nlmsghdr& message);  // as a black hole does
 
+// Of a route or a nexthop object.
+bool is_of_frr(const nlmsghdr& message);
+
 // What a route or a nexthop object leads to.
 struct Ways {
   std::set<unsigned> devices;

@@ -1,6 +1,7 @@
 #include "daemon/source_addresses.h"
 
 #include <algorithm>
+#include <fstream>
 
 #include "daemon/interfaces.h"
 #include "daemon/netlink.h"
@@ -52,6 +53,7 @@ MeshSources sources_into_mesh(std::span<const AssignedAddress> addresses, unsign
   if (!ipv4.empty()) {
     const AssignedAddress best = std::ranges::min(ipv4, {}, rank);
     (may_be_borrowed(best, tun) ? sources.borrowed : sources.ipv4) = best.address;
+    sources.is_certified = fitness(best) != Fitness::kUnfit;
   }
   if (!ipv6.empty()) {  // the kernel takes the device's own, or else any
     const AssignedAddress best = std::ranges::min(ipv6, {}, rank);
@@ -76,6 +78,14 @@ void lend_address(std::span<const AssignedAddress> addresses, unsigned tun, std:
   if (!borrowed) return;
   add_address(tun, *borrowed, kFarEndOfBorrowed, what);
   remove_address(tun, kPlaceholder, kPlaceholder, what);
+}
+
+bool is_frr_running() {
+  std::ifstream sockets("/proc/self/net/unix");
+  for (std::string line; std::getline(sockets, line);) {
+    if (line.find("/zserv") != std::string::npos) return true;
+  }
+  return false;
 }
 
 bool is_lent(const wire::Prefix& subnet) {

@@ -45,6 +45,10 @@ def translate(router: Router, rule: str) -> None:
     router.host.run(f"nft 'table ip host {{ chain c {{ {rule}; }}; }}'")
 
 
+def has_borrowed(router: Router) -> bool:
+    return f"inet {router.address} " in router.host.run("ip address show tally0")
+
+
 def is_translated(pair: Mesh, customer: Router, rule: str) -> bool:
     a, b = pair
     if rule == MASQUERADE:
@@ -78,7 +82,24 @@ def test_the_hosts_firewall_translates_to_its_certified_address(pair: Mesh, rule
 def test_so_it_does_if_that_is_on_a_device_with_a_later_name(pair: Mesh, rule: str) -> None:
     customer = start_with_customer(pair, "vlan10")
     translate(pair["a"], rule)
-    is_done = is_translated(pair, customer, rule)
+    eventually(lambda: has_borrowed(pair["a"]), "the device to borrow it")
+    assert is_translated(pair, customer, rule)
+
+
+@pytest.mark.parametrize("is_frr_first", [True, False])
+def test_beside_frr_it_does_not_and_raises_an_alarm(pair: Mesh, is_frr_first: bool) -> None:
+    a, b = pair
+    customer = start_with_customer(pair, "vlan10")
+    if not is_frr_first:
+        translate(a, REDIRECT)
+        eventually(lambda: has_borrowed(a), "the device to borrow it")
+    frr = Frr(a, [b], 100)
+    if is_frr_first:
+        translate(a, REDIRECT)
+    eventually(lambda: any("`redirect` may lose" in alarm["detail"] for alarm in a.events("alarm")), "the alarm")
+    eventually(lambda: not has_borrowed(a), "the device to be without that address")
+    is_done = is_translated(pair, customer, REDIRECT)
+    assert frr
     with known_bug("nat-needs-an-address-on-tally0"):
         assert is_done
 
