@@ -50,6 +50,8 @@ void Attacker::end_harm(size_t id) {
   if (const auto entry = parts_->campaigns.find(id); entry != parts_->campaigns.end()) entry->second.end_harm();
 }
 
+bool Attacker::is_armed() const { return !parts_->campaigns.empty(); }
+
 bool Attacker::on_transit(Insider& router, const wire::Packet& packet) {
   const auto hop = parts_->campaigns.empty() ? std::nullopt : Hop::of(parts_->gang.self(), packet.stamp.route);
   if (!hop) return true;

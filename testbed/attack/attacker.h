@@ -42,6 +42,7 @@ class Attacker final : public Stage {
   // The cover and the control-plane attacks go on.
   void end_harm(size_t id);
 
+  bool is_armed() const override;
   bool on_transit(Insider& router, const wire::Packet& packet) override;
   const Route& on_route(const Route& chosen) override;
   bool on_report(Insider& router, Bytes frame) override;

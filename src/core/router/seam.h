@@ -32,6 +32,7 @@ class Router::Parts::Seam final : Insider {
 
  private:
   bool on_transit(const wire::Packet& packet, wire::Marks marks) {
+    if (!stage_.is_armed()) return true;
     marks.add_date(0);
     if (!marks.are_plain()) onward_marks_[0][std::string(as_text(packet.stamp.bytes))] = marks;
     return stage_.on_transit(*this, packet);

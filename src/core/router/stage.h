@@ -45,6 +45,8 @@ class Stage {
  public:
   virtual ~Stage() = default;
 
+  // If not, it is shown no transit packet, and those cost what they do in a router without a stage.
+  virtual bool is_armed() const { return true; }
   // A transit packet, already logged as taken. Unless a loss is noted, statements will say that it was passed on.
   virtual bool on_transit(Insider&, const wire::Packet&) { return true; }
   // The route that this router is about to stamp on a packet.
