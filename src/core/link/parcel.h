@@ -41,6 +41,10 @@ struct Parcel {
   uint32_t renewal = 0;  // whose keys it goes under
   ContentHash tail{};    // of what no piece holds
 
+  // Of its packets, once a trace has asked: see StampSearch.
+  mutable uint32_t printed_bytes = 0;
+  mutable std::vector<uint32_t> prints{};
+
   void take(const Seal& seal) {
     train.digest = seal.digest, tail = seal.tail, checksum = seal.checksum, is_lent = false;
   }

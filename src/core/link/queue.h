@@ -7,7 +7,7 @@
 #include "base/pacing.h"
 #include "base/ring.h"
 #include "link/fair_lines.h"
-#include "link/parcel.h"
+#include "link/stamp_search.h"
 
 namespace tallymesh::link {
 
@@ -59,6 +59,12 @@ class Queue {
   void for_each_frame(Visit visit) const {
     for (size_t i = 0; i < ready_.size(); ++i) wire::for_each_frame(ready_[i].body(), visit);
     lines_.for_each(visit);
+  }
+  void search(StampSearch& search) const {
+    for (size_t i = 0; i < ready_.size(); ++i) search.look_in(ready_[i]);
+    const auto look = [&](Bytes frame) { search.look_at(frame); };
+    const std::optional<RouterId> ingress = search.ingress();
+    ingress ? lines_.for_each_of(*ingress, look) : lines_.for_each(look);
   }
 
  private:
