@@ -64,6 +64,20 @@ TEST_F(ASession, CarriesNoNewAccusationAheadOfAnOldPardon) {
   EXPECT_THAT(sent(), ElementsAre("pardon/2.2", key));
 }
 
+// As a router does that returns, and fetches from one neighbour what all the others have too.
+TEST_F(ASession, CarriesNothingThatTheNeighbourHasListedThoughItComesLater) {
+  Keeper theirs;
+  theirs.keep(accusation(1, 2));
+  theirs.keep(accusation(4, 3));
+  pb::Inventory listed;
+  LedgerSync(theirs.ledger, chain[1].links, chain.clock, counters, {}).open(RouterId{0}, listed);
+  announce(accusation(1, 2));
+  sync.on_inventory(kNeighbor, listed);
+  announce(accusation(4, 3));
+  const std::string unlisted = announce(accusation(5, 6));
+  EXPECT_THAT(sent(), ElementsAre("abridged " + unlisted));
+}
+
 TEST_F(ASession, RefusesAPieceOfAFindingAsItWouldThatAccusation) {
   pb::Control message;
   *message.mutable_record()->mutable_piece() = accusation(1, 2).accusation();
