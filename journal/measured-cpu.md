@@ -14,7 +14,7 @@ It cannot run meanwhile, so it lags and stalls. No price was tuned. The cold sta
 | the return: most checks/s; most MB/s | 905,000; 1,006 | 1,383,000; 1,607 |
 | delivered in 22 to 24; in 24 to 30, % | 40; 76 | 73; 95 |
 
-That is one run of the prototype on 6ca0de75, cut to 40 s: 13 minutes on six cores, and 22 GB. It had a second patch, which spares an attacker's idle stage its notes on each transit packet. That one is not in, so hubs with a stage cost more here than in `tallyd`.
+That is one run of the prototype on 6ca0de75, cut to 40 s: 13 minutes on six cores, and 22 GB. It had a second patch, which spares an attacker's idle stage its notes on each transit packet. That one [came later](searches.md#the-test-beds-own-cost).
 On 112 routers, real against measured: the largest ingress took 1.02 and 0.96 s of CPU, a hub 1.04 and 0.92, the median router 0.42 and 0.26.
 
 **The cost.** No two measured runs are alike, and a busy machine's caches make routers slower. So it is a benchmark, and fault tests keep the fixed prices.

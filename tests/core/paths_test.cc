@@ -4,6 +4,7 @@
 
 #include <random>
 
+#include "routing/guide.h"
 #include "routing/paths_that_fit.h"
 #include "wire/packet.h"
 
@@ -331,6 +332,68 @@ TEST(PathsThatFit, TakeLittleMoreWorkOnALargeMapForAllThatRoguesCanDeclare) {
     }
   }
   EXPECT_LT(search(), 6 * without) << without;
+}
+
+// With few costs, so that many ways are equally cheap.
+Links grid(uint16_t width, uint16_t routers, std::mt19937& dice) {
+  Links links;
+  for (uint16_t at = 0; at < routers; ++at) {
+    for (const int next : {at % width < width - 1 ? at + 1 : routers, at + width}) {
+      if (next < routers) links.push_back({at, static_cast<uint16_t>(next), static_cast<uint16_t>(1 + dice() % 3)});
+    }
+  }
+  return links;
+}
+
+TEST(AGuidedSearch, FindsTheVeryRouteOfATreeBetweenAnyTwoRoutersWhateverIsDownOrAvoided) {
+  constexpr uint16_t kRouters = 48;
+  std::mt19937 dice(1);  // NOLINT(cert-msc32-c,cert-msc51-cpp)
+  const auto any_router = [&] { return wire::router_id(dice() % kRouters); };
+  int answers = 0;
+  for (int round = 0; round < 300; ++round) {
+    Topology topology = mesh(grid(6, kRouters, dice));
+    Guide guide(any_router());
+    Counters counters;
+    for (int search = 0; search < 20; ++search) {
+      if (dice() % 4 == 0) topology.withdraw_links({}, any_router());
+      std::set<RouterId> suspected;
+      Avoid avoid = random_verdicts(topology, 4, suspected, dice);
+      for (int count = 0; count < 8; ++count) avoid.add(any_router(), dice() % 3);
+      const RouterId from = any_router();
+      const RouterId to = any_router();
+      const std::optional<Route> found = guide.search(topology, from, to, avoid, counters);
+      answers += static_cast<int>(found.has_value());
+      const Route best = Tree(topology, from, avoid, counters, to).route_to(to);
+      ASSERT_EQ(found.value_or(best), best) << round;
+    }
+  }
+  EXPECT_GT(answers, 5000);
+}
+
+TEST(AGuidedSearch, PassesASmallPartOfTheMap) {
+  std::mt19937 dice(1);  // NOLINT(cert-msc32-c,cert-msc51-cpp)
+  const Topology topology = mesh(grid(30, 900, dice));
+  Guide guide(RouterId{0});
+  Counters counters;
+  const Route shortest = guide.search(topology, RouterId{0}, RouterId{899}, {}, counters).value_or(Route());
+  ASSERT_GT(shortest.size(), 50);
+  Avoid avoid;
+  avoid.add(shortest[1], kSuspect);
+  counters = {};
+  EXPECT_NE(guide.search(topology, RouterId{0}, RouterId{899}, avoid, counters).value_or(shortest), shortest);
+  EXPECT_LT(counters.routers_searched, 300);
+}
+
+TEST(AGuidedSearch, TakesALinkThatIsCertifiedLater) {
+  Topology topology = mesh({{0, 1, 10}, {1, 2, 10}, {0, 3, 50}, {3, 2, 50}});
+  Guide guide(RouterId{0});
+  Counters counters;
+  EXPECT_EQ(guide.search(topology, RouterId{0}, RouterId{2}, {}, counters), of({0, 1, 2}));
+  const Topology later = mesh({{0, 1, 10}, {1, 2, 10}, {0, 3, 1}, {3, 2, 1}});
+  pb::Advertisement all_up;
+  all_up.set_up("\xff");
+  for (const RouterId router : of({0, 2, 3})) topology.install({}, later.node(router).certificate, all_up, {});
+  EXPECT_EQ(guide.search(topology, RouterId{0}, RouterId{2}, {}, counters), of({0, 3, 2}));
 }
 
 }  // namespace

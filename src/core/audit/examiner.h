@@ -81,7 +81,7 @@ class Examiner {
   std::map<RouterId, Examination> examinations_;  // by egress
   std::map<LinkId, Budget> room_;                 // in bytes
   std::vector<const Route*> copies_;
-  size_t search_work_ = 0;  // in this poll
+  uint64_t most_work_ = 0;  // of the route table, by the end of this poll
 };
 
 }  // namespace tallymesh::audit

@@ -1,6 +1,7 @@
 #include "forward/fast_reroute.h"
 
 #include "base/search.h"
+#include "routing/dark_sites.h"
 
 namespace tallymesh::forward {
 namespace {
@@ -46,10 +47,12 @@ void FastReroute::poll() {
   handover_.repeat();
 }
 
-// The first link of a dead router to go down may leave steering with another of its links.
-bool FastReroute::Reroute::covers(const Route& chosen, tally::BucketId bucket) const {
-  return chosen == route ||
-         (buckets[bucket] && hop.second != route.back() && std::ranges::count(chosen, hop.second) > 0);
+// The first link of a dead router to go down may leave steering with another of its links, or of its site's.
+bool FastReroute::Reroute::covers(const Route& chosen, tally::BucketId bucket, const std::set<RouterId>& dark) const {
+  const auto is_lost_too = [&](RouterId router) {
+    return router == hop.second || (dark.contains(hop.second) && dark.contains(router));
+  };
+  return chosen == route || (buckets[bucket] && hop.second != route.back() && std::ranges::any_of(chosen, is_lost_too));
 }
 
 void FastReroute::on_notice(const wire::Notice& notice) {
@@ -102,7 +105,9 @@ void FastReroute::begin(Reroute& reroute) {
              .stranded_since = reroute.stranded_since,
              .has_stranded = recent_.has_all_since(reroute.stranded_since)};
   busy_until_ = until + hold_;  // for the way back
-  if (std::exchange(silent_until_[reroute.hop], until) <= clock_.now()) tree_revision_ = 0;
+  if (std::exchange(silent_until_[reroute.hop], until) > clock_.now()) return;
+  tree_revision_ = 0;
+  dark_ = routing::sites_with_two_of(table_.topology(), silent_routers());
 }
 
 void FastReroute::end(Reroute& reroute) {
@@ -161,7 +166,7 @@ const Route& FastReroute::look_up(const Route& chosen, tally::BucketId bucket) {
   if (all == by_egress_.end()) return chosen;
   for (Reroute& reroute : all->second) {
     if (clock_.now() >= reroute.until && !reroute.backup.empty()) set_backup(reroute, {});
-    if (clock_.now() >= reroute.until || !reroute.covers(chosen, bucket)) continue;
+    if (clock_.now() >= reroute.until || !reroute.covers(chosen, bucket, dark_)) continue;
     if (clock_.now() >= reroute.check_at || reroute.revision != table_.revision()) check_backup(reroute);
     if (reroute.backup.empty()) continue;
     reroute.buckets[bucket] = true;
@@ -227,14 +232,23 @@ routing::Avoid FastReroute::risks_for(RouterId egress) {
   return avoid;
 }
 
-// If only the link has failed, the router behind it may be the only way.
-routing::Avoid FastReroute::with_silences(routing::Avoid avoid) {
+std::set<RouterId> FastReroute::silent_routers() const {
   std::set<RouterId> routers;
   for (const auto& [hop, until] : silent_until_) {
-    if (until <= clock_.now()) continue;
-    avoid.add(hop.first, hop.second, kSilent);
-    if (routers.insert(hop.second).second) avoid.add(hop.second, kSilent);
+    if (until > clock_.now()) routers.insert(hop.second);
   }
+  return routers;
+}
+
+// If only the link has failed, the router behind it may be the only way. A site is a shared risk: else each backup
+// would try the next of its routers, and lose a round trip to each.
+routing::Avoid FastReroute::with_silences(routing::Avoid avoid) {
+  for (const auto& [hop, until] : silent_until_) {
+    if (until > clock_.now()) avoid.add(hop.first, hop.second, kSilent);
+  }
+  for (const RouterId router : silent_routers()) avoid.add(router, kSilent);
+  for (const RouterId router : dark_) avoid.add(router, kSilent / 4);
+  table_.add_dark_sites(avoid);
   return avoid;
 }
 

@@ -49,7 +49,7 @@ class FastReroute {
     uint64_t revision = 0;  // of the route table, when the backup was last checked
     Instant check_at{};
 
-    bool covers(const Route& chosen, tally::BucketId bucket) const;
+    bool covers(const Route& chosen, tally::BucketId bucket, const std::set<RouterId>& dark) const;
   };
 
   void begin(Reroute& reroute);
@@ -67,6 +67,7 @@ class FastReroute {
   bool must_wait(const Route& backup, const Reroute& reroute) const;
   bool is_as_safe(const Route& backup, const Route& route);
   routing::Avoid risks_for(RouterId egress);
+  std::set<RouterId> silent_routers() const;
   routing::Avoid with_silences(routing::Avoid avoid);
 
   const Clock& clock_;
@@ -85,6 +86,7 @@ class FastReroute {
 
   // Routers often fail together, so backups keep off all that any notice has named.
   std::map<Hop, Instant> silent_until_;
+  std::set<RouterId> dark_;  // the routers of each site in which two were silent, at the latest notice
   routing::Tree tree_;
   uint64_t tree_revision_ = 0;  // of the route table; 0 if there has been a new silence since
   Budget trees_{10, 4};

@@ -16,6 +16,7 @@ Forecast::Forecast(const Steering& steering)
 const Buckets& Forecast::buckets_to(RouterId egress) {
   if (const size_t id = number(egress); id < is_copied_.size() && !is_copied_[id]) {
     copy_.stored_destination(egress) = original_.destinations_[id];
+    if (original_.destinations_[id].is_overdue) copy_.stored_destination(egress).revision = 0;
     is_copied_[id] = true;
   }
   return copy_.destination(egress).buckets;

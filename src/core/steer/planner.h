@@ -21,8 +21,8 @@ class Planner {
         shunned_(shunned) {}
 
   // Where traffic goes when nothing is full: the shortest route that avoids the suspects, with any that are just as
-  // cheap and as wide. Empty if there is no route.
-  std::vector<Route> homes(RouterId egress);
+  // cheap and as wide. Empty if there is no route. Traffic whose home has just failed also avoids dark sites.
+  std::vector<Route> homes(RouterId egress, bool has_failed);
   // How much it passes that is drained, excluded or suspected. Only the order of two routes' risks means anything.
   routing::Penalty risk(const Route& route);
   // The same without our own suspects.
@@ -41,7 +41,6 @@ class Planner {
   // Home, if that will do; else the cheapest route that is as safe; else, for one that starves, a riskier one. Nothing
   // if this round has no search left for it.
   std::optional<Route> candidate(const Bucket& bucket, const Route& home);
-  size_t searches_left() const { return searches_left_ + trees_left_; }
   // A probe has taken up some of the room that this round's searches found.
   void on_probe(const Bucket& bucket);
   bool is_better(const Route& route, const Bucket& bucket, const Route& home);

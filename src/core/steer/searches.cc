@@ -1,15 +1,32 @@
-// The part of Steering that spends a round's path searches. On a large map they would keep packets waiting, so a round
-// may go on in the next polls.
+// The part of Steering that spends the time for searches: see RouteTable::has_time. On a large map they would keep
+// packets waiting, so a round may go on in the next polls.
 #include "steer/steering.h"
 
 namespace tallymesh::steer {
-namespace {
 
-// Searches in one poll, times the routers of the map: some 5 ms, in which no packet moves. Up to 640 routers a whole
-// round fits.
-constexpr size_t kSearchWork = 5120;
+// A storm changes the table ten times a second, and a large ingress sends to every egress. What has nothing to leave
+// can wait to learn of a shorter way.
+bool Steering::put_off(RouterId egress, Destination& destination) {
+  const auto works = [&](const Route& route) {
+    return routing::is_up(table_.topology(), route) && table_.common().of(route) == 0;
+  };
+  const std::vector<Route>& homes = destination.homes.all();
+  const auto is_content = [&](const Bucket& one) {
+    return std::ranges::count(homes, one.route) > 0 || works(one.route);
+  };
+  if (table_.has_time() || homes.empty() || !std::ranges::all_of(homes, works) ||
+      !std::ranges::all_of(destination.buckets, is_content))
+    return false;
+  if (!std::exchange(destination.is_overdue, true)) overdue_.push_back(egress);
+  return true;
+}
 
-}  // namespace
+void Steering::check_overdue_routes() {
+  for (; !overdue_.empty() && table_.has_time(); overdue_.pop_front()) {
+    Destination& known = destinations_[number(overdue_.front())];
+    if (known.is_overdue) leave_worse_routes(overdue_.front(), known);
+  }
+}
 
 // Those that lose most go first. The rest stay impatient until their turn comes.
 void Steering::begin_relief(std::vector<Look>& looks) {
@@ -20,16 +37,14 @@ void Steering::begin_relief(std::vector<Look>& looks) {
 
 // With as much of the round as one poll has time for. Adds to the routes to probe.
 std::vector<Route> Steering::go_on(std::vector<Route> probes) {
-  const auto has_time = [&, before = planner_.searches_left()] {
-    return (before - planner_.searches_left()) * table_.topology().size() <= kSearchWork;
-  };
   if (!looks_.empty()) {
-    for (; !looks_.empty() && has_time(); looks_.pop_front()) {
+    for (; !looks_.empty() && table_.has_time(); looks_.pop_front()) {
       if (static_cast<double>(probes.size() + 1) <= probes_allowed_) look(looks_.front(), probes);
     }
     probes_allowed_ -= static_cast<double>(probes.size());
   }
-  if (has_time() && std::exchange(is_shunning_due_, false)) shun(probes);
+  if (table_.has_time() && std::exchange(is_shunning_due_, false)) shun(probes);
+  check_overdue_routes();
   return probes;
 }
 

@@ -40,6 +40,7 @@ std::optional<Certificate> Certificate::read(const pb::Signed& envelope) {
   certificate.mesh_size = message->mesh_size();
   certificate.next_id = message->next_id();
   certificate.source_check = message->source_check();
+  certificate.site = message->site();
   std::set<uint32_t> seen{message->id()};
   certificate.links.reserve(message->links_size());
   for (const auto& link : message->links()) {

@@ -57,6 +57,7 @@ struct Certificate {
   std::vector<std::pair<RouterId, Circuit>> circuits;  // apart from the links, of which few have any
   std::vector<uint16_t> name_prints;                   // of the neighbours, in the order of `links`
   pb::Certificate::SourceCheck source_check = pb::Certificate::REPORT;
+  std::string site;
 
   // Does not check the signature. Empty if a field is out of range.
   static std::optional<Certificate> read(const pb::Signed& envelope);
