@@ -9,13 +9,16 @@ namespace {
 
 class TheClearedRoutes : public testing::Test {
  protected:
-  void add(const Route& routers) { cleared_.add(wire::RouteView(routers), hash_of(routers), 0); }
-  bool has(const Route& routers, uint64_t certificates = 0) const {
-    return cleared_.contains(wire::RouteView(routers), hash_of(routers), certificates);
+  void add(const Route& routers) {
+    has(routers);
+    as_of_[routers] = cleared_.latest();
   }
-  ClearedRoutes::Hash hash_of(const Route& routers) const { return cleared_.hash_of(wire::RouteView(routers)); }
+  bool has(const Route& routers, uint64_t certificates = 0) {
+    return cleared_.is_still_clear(wire::RouteView(routers), as_of_[routers], certificates);
+  }
 
-  ClearedRoutes cleared_{{1}, 4096};
+  ClearedRoutes cleared_;
+  std::map<Route, ClearedRoutes::AsOf> as_of_;
   const Route route_ = audit::route({1, 2, 3, 4, 5});
 };
 
@@ -34,6 +37,19 @@ TEST_F(TheClearedRoutes, ForgetARouteWhenARouterLinkOrSegmentOfItIsBlamedEitherW
     cleared_.forget(blamed);
     EXPECT_FALSE(has(route_));
   }
+}
+
+TEST_F(TheClearedRoutes, DoNotComeBackThroughBlameOfOthers) {
+  const Route other = audit::route({6, 7, 8});
+  add(route_);
+  add(other);
+  cleared_.forget(audit::route({3}));
+  cleared_.forget(audit::route({9}));
+  EXPECT_FALSE(has(route_));
+  EXPECT_TRUE(has(other));
+  EXPECT_FALSE(has(other, 1));
+  cleared_.forget(audit::route({9}));
+  EXPECT_FALSE(has(other, 1));
 }
 
 TEST_F(TheClearedRoutes, KeepNearlyAllOtherRoutesThroughOneEndOfABlamedLink) {

@@ -23,13 +23,14 @@ class OnwardLoadsTest : public testing::Test {
     Buffer frame;
     wire::Stamp::put(frame, {ingress, kSelf, kNeighbor, beyond}, wire::RunId{1}, 0, {});
     frame.resize(bytes);
-    loads_.add(wire::Packet::parse(frame).value(), 1);
+    loads_.add(wire::Packet::parse(frame).value(), 1, meters_[{ingress, beyond}]);
   }
   void wait(Duration time) { clock_.advance(clock_.now() + time); }
   OnwardLoads::Second busiest(RouterId beyond = kBeyond) const { return loads_.busiest(kNeighbor, beyond); }
 
   Clock clock_{Instant(1h), MeshTime(1'800'000'000s)};
   routing::Topology topology_;
+  std::map<std::pair<RouterId, RouterId>, uint32_t> meters_;
   OnwardLoads loads_{clock_, topology_};
 };
 
@@ -56,6 +57,11 @@ TEST_F(OnwardLoadsTest, AHeavyIngressKeepsItsPlaceAmongManyLightOnes) {
   }
   const OnwardLoads::Part heaviest = std::ranges::max(busiest().largest, {}, &OnwardLoads::Part::bytes);
   EXPECT_EQ(std::tuple(heaviest.ingress, heaviest.bytes, busiest().bytes), std::tuple(RouterId{7}, 25'000, 30'000));
+}
+
+TEST_F(OnwardLoadsTest, MoreBytesInOneSecondThanAMeterHoldsAreAllCounted) {
+  for (int packet = 0; packet < 150'000; ++packet) hand(30'000);
+  EXPECT_EQ(busiest().bytes, 4'500'000'000);
 }
 
 TEST_F(OnwardLoadsTest, ALinkThatNoCertificateHoldsTakesNoRoom) {

@@ -1,5 +1,8 @@
 #include <gtest/gtest.h>
 
+#include <numeric>
+#include <random>
+
 #include "core/chain.h"
 
 namespace tallymesh::tally {
@@ -12,11 +15,11 @@ TEST(Slates, GrowEachTimeTheyWereFullButOnlyUpToABound) {
   for (int round = 0; round < 20; ++round) {
     for (held = 0; !slates.is_full(); ++held) slates.add({.key = held, .heading = 7, .segment = &segment});
     for (SegmentKey key = 0; key < held; ++key) {
-      ASSERT_TRUE(slates.find(key, 7).segment && slates.find(key, 7).key == key);
-      ASSERT_FALSE(slates.find(key, 8).segment);
+      ASSERT_TRUE(slates.find(key, 7) && slates.find(key, 7)->key == key);
+      ASSERT_FALSE(slates.find(key, 8));
     }
     slates.clear();
-    ASSERT_FALSE(slates.find(0, 7).segment);
+    ASSERT_FALSE(slates.find(0, 7));
   }
   EXPECT_EQ(held, Slates::kMost);
 }
@@ -51,6 +54,55 @@ TEST_P(ACensusWithSlates, AgreesWithAnEndAtWhichSomePacketsCameLate) {
 
 // All are summed; the last 50 make a share too large; the late ones do; and more come than a slate can count.
 INSTANTIATE_TEST_SUITE_P(Packets, ACensusWithSlates, testing::Values(100, 320, 450, 100'000));
+
+// Promise 1. Routers 0 to 2 remember where their slates are and the others search, or the other way round.
+class ACensusWithPlaces : public testing::TestWithParam<bool> {
+ protected:
+  void carry(Bytes frame) {
+    const wire::Packet packet = wire::Packet::parse(frame).value();
+    wire::Marks marks;
+    for (size_t at = 0; at < kRouters; ++at) {
+      if ((at < 3) == GetParam()) places_[at] = {};
+      Census& census = chain_[at].auditor.census;
+      if (at > 0) census.on_arrival(packet, at, marks, places_[at]);
+      if (at + 1 < kRouters) census.on_departure(packet, at, /*is_barred=*/random_() % 20 == 0, marks, places_[at]);
+    }
+  }
+  pb::Summary summary_at(const Route& segment, Span span) {
+    Census& census = chain_[number(segment.front())].auditor.census;
+    return census.summarise(*census.find(segment), span);
+  }
+
+  static constexpr size_t kRouters = 7;
+  audit::Chain chain_{kRouters, 3};
+  std::array<SlatePlaces, kRouters> places_;
+  std::mt19937 random_{1};
+};
+
+TEST_P(ACensusWithPlaces, AgreesWithOneThatSearchesThroughClassesIntervalsAndWipes) {
+  const Interval first = chain_.interval();
+  chain_.wait(1s);
+  int packets = 0;
+  while (chain_.interval() < first + 2) {
+    const auto of = static_cast<wire::Class>(random_() % 3);
+    const Duration age = random_() % 8 * 50ms;
+    for (uint32_t run = random_() % 10; run > 0; --run, ++packets) {
+      Buffer frame = chain_.packet(of, age);
+      if (random_() % 20 == 0) frame.resize(wire::packet_overhead(kRouters));  // a marker
+      carry(frame);
+    }
+    if (random_() % 4 == 0) chain_.wait(audit::Chain::kStep);
+  }
+  for (const Route& segment : {audit::route({1, 2, 3}), audit::route({2, 3, 4, 5}), audit::route({0, 1, 2, 3, 4})}) {
+    const pb::Summary::Count sent = summary_at(segment, {first, first + 3}).sent();
+    EXPECT_EQ(std::reduce(sent.by_interval().begin(), sent.by_interval().end()), packets);
+    pb::Summary::Count arrived = summary_at(reversed(segment), {first, first + 3}).arrived();
+    arrived.clear_protected_by_interval();  // only that end tells it
+    EXPECT_EQ(sent.DebugString(), arrived.DebugString());
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Upstream, ACensusWithPlaces, testing::Bool());
 
 }  // namespace
 }  // namespace tallymesh::tally

@@ -13,9 +13,11 @@ namespace tallymesh {
 template <typename T>
 class Ring {
  public:
-  T& push_back(T value) {
+  T& push_back(T value) { return extend() = std::move(value); }
+  // By one entry, which holds whatever was there before.
+  T& extend() {
     if (size_ == slots_.size()) grow();
-    return (*this)[size_++] = std::move(value);
+    return (*this)[size_++];
   }
   T pop_front() {
     T value = std::move(front());

@@ -12,9 +12,10 @@ void Forwarder::stamp_into(PacketWork* work) {
 void Forwarder::begin(PacketWork& work) {
   work_ = &work;
   work.learn(self_, auditor_.log.printer());
+  const Fib::Hold hold(fib_);
   for (const PacketWork::Stamped& one : work.encrypted()) {
     const wire::Packet packet = wire::Packet::parse(one.frame).value();
-    launch(packet, {.route = filter_.hash_of(packet.stamp.route)}, &one.prints);
+    launch(packet, {&fib_.find(packet.stamp.route)}, &one.prints);
   }
   work.forget_encrypted();
 }
@@ -22,13 +23,13 @@ void Forwarder::begin(PacketWork& work) {
 // The payload is valid until the next call at least, and means nothing if the packet is forged.
 std::pair<wire::Sealed, Bytes> Forwarder::open(const wire::PairKey& key, const wire::Packet& packet,
                                                const Place& place) {
+  const crypto::Gcm& cipher = key.cipher_for(packet.stamp, context_.self.boot);
   if (const PacketWork::Arrival* known = place.known) {
-    const crypto::Gcm& cipher = key.cipher_for(packet.stamp, context_.self.boot);
     if (known->cipher && known->cipher->is_copy_of(cipher)) return {known->sealed, known->payload};
     work_->learn(packet.stamp.route.ingress(), cipher);
   }
-  const wire::Sealed sealed = key.open(packet, opened_, context_.self.boot);
-  return {sealed, opened_};
+  if (opened_.size() < packet.payload.size()) opened_.resize(packet.payload.size());
+  return {wire::decrypt(cipher, packet, opened_.data()), Bytes(opened_).first(packet.payload.size())};
 }
 
 }  // namespace tallymesh::forward

@@ -39,7 +39,7 @@ class Handover {
     Route way;
     Instant since;
     Cause cause;
-    ClearedRoutes::Hash hash{};
+    RouteHash hash{};
   };
 
   void repeat_to(RouterId egress);

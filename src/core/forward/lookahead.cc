@@ -5,8 +5,7 @@
 namespace tallymesh::forward {
 
 void Forwarder::take(std::span<Offer> offers) {
-  const tally::Heading now =
-      auditor_.census.heading_of(wire::stamp_time(context_.clock.packet_time()), wire::Class::kOrdinary);
+  const Fib::Hold hold(fib_);
   for (Offer& offer : offers)
     offer.customer = customers_.count(offer.header.source);  // side by side, as half still miss
   const auto find_egress = [&](Offer& offer) {
@@ -23,21 +22,21 @@ void Forwarder::take(std::span<Offer> offers) {
   };
   const auto find_route = [&](Offer& offer) {
     choose_route(offer);
-    offer.is_cold = !offer.route.empty() && (&offer == offers.data() || (&offer)[-1].egress != offer.egress);
-    if (!offer.is_cold) return;
-    offer.run_key = auditor_.ingress.expect(offer.route);
-    filter_.hash_of(wire::RouteView(offer.route));
-    auditor_.census.expect(wire::RouteView(offer.route), 0, now);
+    if (!offer.route.empty()) offer.key = fib_.key_of(wire::RouteView(offer.route));
   };
-  const auto expect_run = [&](Offer& offer) {
-    if (offer.is_cold) offer.run = auditor_.ingress.expect_run(offer.run_key);
+  const auto find_entry = [&](Offer& offer) {
+    offer.entry = offer.route.empty() ? nullptr : &fib_.find(wire::RouteView(offer.route), offer.key);
+    offer.is_cold = offer.entry && (&offer == offers.data() || (&offer)[-1].entry != offer.entry);
+    if (!offer.is_cold) return;
+    auditor_.ingress.expect_run(offer.entry->run);
+    auditor_.census.expect(wire::RouteView(offer.route), 0, offer.entry->slates);
   };
   const auto expect_cipher = [&](const Offer& offer) {
     if (!offer.is_cold) return;
-    auditor_.ingress.expect_pending(offer.run);
+    auditor_.ingress.expect_pending(offer.entry->run);
     context_.keys.expect_cipher(self_, offer.route.back(), offer.packet.size());
   };
-  pipeline(offers, find_egress, expect_bucket, find_route, expect_run, expect_cipher, [&](const Offer& offer) {
+  pipeline(offers, find_egress, expect_bucket, find_route, find_entry, expect_cipher, [&](const Offer& offer) {
     if (!offer.route.empty()) enter(offer);
   });
   if (!auditor_.drains.is_watching()) return;
@@ -45,30 +44,26 @@ void Forwarder::take(std::span<Offer> offers) {
 }
 
 void Forwarder::take(RouterId from, Frames& frames) {
-  std::optional<wire::RunId> last_run;
-  const auto expect_slates = [&](Frame& frame) {
+  const Fib::Entry* last = nullptr;
+  const auto find_entry = [&](Frame& frame) {
     if (!frame.packet) return;
-    const wire::Stamp& stamp = frame.packet->stamp;
-    if (!frame.ends_here()) frame.place.route = filter_.hash_of(stamp.route);
-    if (std::exchange(last_run, stamp.run) == stamp.run) return;
-    auditor_.census.expect(stamp.route, frame.place.position,
-                           auditor_.census.heading_of(stamp.time, stamp.traffic_class()));
+    const wire::RouteView& route = frame.packet->stamp.route;
+    Fib::Entry& entry = *(frame.place.entry = &fib_.find(route, frame.key));
+    if (std::exchange(last, &entry) == &entry) return;
+    auditor_.census.expect(route, entry.position, entry.slates);
     frame.is_cold_at_egress = frame.ends_here();
     if (!frame.is_cold_at_egress) return;
-    auditor_.egress.expect(stamp);
-    context_.keys.expect_entry(stamp.route.ingress());
+    auditor_.egress.expect_run(entry.run);
+    context_.keys.expect_entry(route.ingress());
   };
   const auto expect_keys = [&](const Frame& frame) {
-    if (!frame.is_cold_at_egress) return;
-    const wire::Stamp& stamp = frame.packet->stamp;
-    auditor_.egress.expect_run(stamp);
-    context_.keys.expect_key(stamp.route.ingress());
+    if (frame.is_cold_at_egress) context_.keys.expect_key(frame.packet->stamp.route.ingress());
   };
   const auto expect_cipher = [&](const Frame& frame) {
     if (frame.is_cold_at_egress)
       context_.keys.expect_cipher(frame.packet->stamp.route.ingress(), self_, frame.packet->payload.size());
   };
-  pipeline(std::span(frames), expect_slates, expect_keys, expect_cipher, [&](Frame& frame) {
+  pipeline(std::span(frames), find_entry, expect_keys, expect_cipher, [&](Frame& frame) {
     frame.packet ? on_packet(from, *frame.packet, frame.place) : on_report(from, frame.bytes);
   });
   if (auditor_.drains.is_watching()) show_to_drains(frames);

@@ -6,28 +6,30 @@
 namespace tallymesh::forward {
 namespace {
 
-constexpr size_t kMostPassages = 8192;
+constexpr size_t kMostPassages = 4096;  // posting them takes under a millisecond
 
 constexpr int64_t period_of(int64_t second) { return second / (limits::kCongestedTime / 1s); }
 
 }  // namespace
 
-void OnwardLoads::add(const wire::Packet& packet, size_t position) {
-  const wire::RouteView& route = packet.stamp.route;
-  if (position + 2 >= route.size()) return;
-  if (unposted_second_ != second() || unposted_.size() == kMostPassages) post();
+void OnwardLoads::open(const wire::RouteView& route, size_t position, uint32_t& meter) {
+  if (meter > 0 || unposted_second_ != second() || unposted_.size() == kMostPassages) post();
   unposted_second_ = second();
-  unposted_.push_back(
-      {route[position + 1], route[position + 2], route.ingress(), static_cast<uint16_t>(packet.bytes.size())});
-  prefetch_line(&unposted_.back(), kCacheLine);
+  second_ends_ = Instant((unposted_second_ + 1) * 1s);
+  unposted_.push_back({route[position + 1], route[position + 2], route.ingress(), &meter});
 }
 
 void OnwardLoads::post() const {
-  for (const Passage& passage : unposted_) post(passage);
+  const auto expect = [&](const Passage& passage) {
+    prefetch_line(passage.meter);
+    loads_.expect({passage.neighbor, passage.beyond});
+  };
+  pipeline(std::span(unposted_), expect, [&](const Passage& passage) { post(passage); });
   unposted_.clear();
 }
 
 void OnwardLoads::post(const Passage& passage) const {
+  const uint32_t bytes = std::exchange(*passage.meter, 0);
   const std::pair link(passage.neighbor, passage.beyond);
   auto load = loads_.find(link);
   if (load == loads_.end()) {
@@ -45,8 +47,8 @@ void OnwardLoads::post(const Passage& passage) const {
     part = std::ranges::min_element(current.largest, {}, &Part::bytes);
     *part = {passage.ingress};
   }
-  part->bytes += passage.bytes;
-  current.bytes += passage.bytes;
+  part->bytes += bytes;
+  current.bytes += bytes;
 }
 
 OnwardLoads::Second OnwardLoads::busiest(RouterId neighbor, RouterId beyond) const {

@@ -24,8 +24,14 @@ class OnwardLoads {
 
   OnwardLoads(const Clock& clock, const routing::Topology& topology) : clock_(clock), topology_(topology) {}
 
-  // `position` is this router's.
-  void add(const wire::Packet& packet, size_t position);
+  // `position` is this router's. The bytes wait in `meter`, which is the route's own, begins at 0, and must stay in
+  // place until post(). So a packet touches no other memory, and a load is looked up once a second for each route.
+  void add(const wire::Packet& packet, size_t position, uint32_t& meter) {
+    if (position + 2 >= packet.stamp.route.size()) return;
+    if (meter == 0 || meter > INT32_MAX || clock_.now() >= second_ends_) open(packet.stamp.route, position, meter);
+    meter += packet.bytes.size();
+  }
+  void post() const;
   // Of the last one to two limits::kCongestedTime: traffic leaves a full link long before the verdict ends.
   Second busiest(RouterId neighbor, RouterId beyond) const;
 
@@ -39,16 +45,16 @@ class OnwardLoads {
     RouterId neighbor;
     RouterId beyond;
     RouterId ingress;
-    uint16_t bytes;
+    uint32_t* meter;
   };
 
-  void post() const;
+  void open(const wire::RouteView& route, size_t position, uint32_t& meter);
   void post(const Passage& passage) const;
   int64_t second() const { return clock_.now().uptime() / 1s; }
 
   const Clock& clock_;
   const routing::Topology& topology_;
-  // Packets wait here in their thousands, so that a load is fetched into the cache once for all of them.
+  Instant second_ends_{};
   mutable std::vector<Passage> unposted_;
   int64_t unposted_second_ = 0;
   mutable HashMap<std::pair<RouterId, RouterId>, Load> loads_;  // certified links only, which bounds it

@@ -16,19 +16,24 @@ constexpr size_t kMostWords = 1 << 14;  // of one ingress: a million packets, an
 
 }  // namespace
 
-void RecentPackets::keep(RouterId egress, const Sent& sent, Bytes packet) {
+// Null if none is kept for now.
+RecentPackets::Kept* RecentPackets::add(RouterId egress, Bytes packet) {
   const Instant now = clock_.now();
-  if (now < resting_until_) return void(forgotten_ = now);
+  if (now < resting_until_) return forgotten_ = now, nullptr;
   if (blocks_.empty() || blocks_.back().bytes.size() + packet.size() > kRecentBlockBytes) add_block();
   Block& block = blocks_.back();
-  append(block.bytes, packet);
-  prefetch(std::to_address(block.bytes.end()), 8 * kCacheLine);  // for the next packet
   ++block.packets;
   block.latest = now;
   if (number(egress) >= latest_.size()) latest_.resize(number(egress) + 1);
   const uint64_t previous = std::exchange(latest_[number(egress)], first_ + kept_.size());
-  kept_.push_back({sent, now, Bytes(block.bytes).last(packet.size()), previous});
+  Kept& kept = kept_.extend();
+  kept.when = kept.last_sent = now;
+  kept.packet = Bytes(std::to_address(block.bytes.end()), packet.size());
+  kept.previous = previous;
   kept_.expect();
+  append(block.bytes, packet);
+  prefetch(std::to_address(block.bytes.end()), 8 * kCacheLine);  // for the next packet
+  return &kept;
 }
 
 void RecentPackets::add_block() {

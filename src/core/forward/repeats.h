@@ -12,18 +12,19 @@
 #include <map>
 
 #include "base/ring.h"
-#include "forward/cleared_routes.h"
 #include "tally/egress_tallies.h"
 #include "tally/ingress_tallies.h"
 
 namespace tallymesh::forward {
+
+enum class RouteHash : uint64_t {};  // see RouteFilter::hash_of
 
 // The ingress's half.
 class RecentPackets {
  public:
   // How a packet was first sent. One that was split has the number of its second half.
   struct Sent {
-    ClearedRoutes::Hash route{};
+    RouteHash route{};
     BootId egress_boot{};
     wire::RunId run{};
     uint32_t sequence = 0;
@@ -40,7 +41,7 @@ class RecentPackets {
     Bytes packet;
     uint64_t previous = 0;  // the number of the one before it for the same egress
     // Of its latest repeat, if it has had one.
-    ClearedRoutes::Hash way = sent.route;
+    RouteHash way = sent.route;
     Instant last_sent = when;
   };
 
@@ -50,7 +51,11 @@ class RecentPackets {
 
   // For how long packets are kept, as far as there is room.
   void set_memory(Duration memory) { memory_ = memory; }
-  void keep(RouterId egress, const Sent& sent, Bytes packet);
+  // Inline, so that `sent` is written in place. A copy of what was just written must wait for all earlier writes, and
+  // those are of whole packets to cold memory.
+  void keep(RouterId egress, const Sent& sent, Bytes packet) {
+    if (Kept* kept = add(egress, packet)) kept->sent = sent, kept->way = sent.route;
+  }
   // See base/prefetch.h.
   void expect(RouterId egress) const {
     if (number(egress) < latest_.size()) prefetch(latest_[number(egress)]);
@@ -62,9 +67,7 @@ class RecentPackets {
   // Oldest first. They last until the next is kept.
   std::vector<Kept*> all_for(RouterId egress);
   bool has_any(RouterId egress) const { return latest_for(egress) >= first_; }
-  void on_handed_over(Kept& packet, ClearedRoutes::Hash way) const {
-    packet.way = way, packet.last_sent = clock_.now();
-  }
+  void on_handed_over(Kept& packet, RouteHash way) const { packet.way = way, packet.last_sent = clock_.now(); }
   // In their order. A payload exceeds `mtu` only if it holds a single packet.
   static std::vector<Repeats> pack(std::span<const Kept* const> packets, size_t mtu);
 
@@ -76,6 +79,7 @@ class RecentPackets {
   };
 
   uint64_t latest_for(RouterId egress) const { return number(egress) < latest_.size() ? latest_[number(egress)] : 0; }
+  Kept* add(RouterId egress, Bytes packet);
   void add_block();
   Buffer forget_block();
 

@@ -20,24 +20,19 @@ Duration wait_at_the_blame(const routing::Topology& topology, std::span<const Ro
 }  // namespace
 
 RouteFilter::RouteFilter(tally::Context& context)
-    : context_(context),
-      cleared_(crypto::derive(context.secret, "routes"),
-               limits::kSegmentsPerLink * context.self.certificate.links.size()) {}
+    : context_(context), hash_(crypto::derive(context.secret, "routes")) {}
 
-RouteFilter::Ruling RouteFilter::check(const wire::RouteView& view, ClearedRoutes::Hash hash, size_t position) {
-  const uint64_t certificates = context_.topology.certificates_seen();
-  if (cleared_.contains(view, hash, certificates)) return {};
-  const Route route = view.copy();
+RouteFilter::Ruling RouteFilter::judge(const Route& route, size_t position, ClearedRoutes::AsOf& cleared) {
   const auto refusal = context_.refusal_of(route);
   const Ruling ruling = rule_on(route, position, refusal);
-  if (!refusal && !ruling.objection) cleared_.add(view, hash, certificates);
+  if (!refusal && !ruling.objection) cleared = cleared_.latest();
   return ruling;
 }
 
 // No account counts reports, so every router may refuse them as early as an ingress. But those on the last packets of a
 // far ingress must get through, or it would take its customers for victims.
-bool RouteFilter::refuses_report(const wire::RouteView& view) {
-  const Ruling ruling = check(view, hash_of(view), 0);
+bool RouteFilter::refuses_report(const wire::RouteView& view, ClearedRoutes::AsOf& cleared) {
+  const Ruling ruling = check(view, 0, cleared);
   if (!ruling.is_enforced || ruling.objection != Drop::kBarred) return ruling.is_enforced;
   const Route route = view.copy();
   const Duration wait = limits::kBarringGrace + 4 * routing::extra_time(context_.topology, route);

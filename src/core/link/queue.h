@@ -78,6 +78,7 @@ class Queue {
     return std::clamp<double>(limits::kLeastStanding, bytes_in(limits::kQueueTime), bytes_in(2 * limits::kQueueTime));
   }
 
+  void hold(Instant now, const Origin& origin, Bytes frame, size_t data_bytes, size_t load);
   void earn(Instant now);
   void serve_lines(Instant now);
   void fill_last_parcel(Instant now, bool may_begin_one);
@@ -85,25 +86,27 @@ class Queue {
   bool serve(Instant now, size_t room);
   void drop(const FairLines::Waiting& waiting);
   void make_room(size_t newest_load);
-  void commit(Bytes frame, size_t data_bytes, const wire::Marks& marks);
+  void commit(Bytes frame, size_t data_bytes, const wire::Marks& marks, size_t size);
   void measure_load(Instant now);
 
+  // First, and in few cache lines, what a frame needs if it does not wait.
   double bytes_per_second_;  // 0: no limit
+  double credit_ = 0;        // a token bucket, in bytes on the wire
+  Instant credited_{};
   size_t content_bytes_;
   size_t parcel_bytes_ = content_bytes_;
   size_t last_parcel_bytes_ = 0;  // a guess at the next's
   BufferPool* pool_;
+  Ring<Parcel> ready_;
+  bool is_lagging_ = false;
+  size_t bytes_ = 0;
+  uint64_t offered_ = 0;  // bytes, since the load was last measured
+  uint64_t sent_ = 0;     // bytes on the wire
+
   std::function<void(const FairLines::Waiting&)> on_overflow_;
   Budget urgent_;
-  bool is_lagging_ = false;
-  double credit_ = 0;  // a token bucket, in bytes on the wire
-  Instant credited_{};
-  Ring<Parcel> ready_;
   Instant gathers_until_{};  // see waits_for_data()
   FairLines lines_;
-  size_t bytes_ = 0;
-  uint64_t sent_ = 0;     // bytes on the wire
-  uint64_t offered_ = 0;  // bytes, since the load was last measured
   Instant measured_{};
   double load_ = 0;
 };

@@ -12,6 +12,13 @@
 
 namespace tallymesh::tally {
 
+constexpr uint32_t most_summed(size_t share) {
+  return share < limits::kShares ? limits::kSummedPackets : limits::kSummedVictims;
+}
+
+// Promise 1: this must follow from the share's packets alone, so that equal sets have equal sums.
+constexpr bool is_summed(size_t share, uint32_t packets) { return packets <= most_summed(share); }
+
 // Of a packet that has just been counted in that share.
 void keep_print(Entry& entry, Way way, size_t share, uint64_t fingerprint);
 // When the share has grown too large.

@@ -104,10 +104,10 @@ inline StampTime stamp_time(MeshTime time) {
 }
 
 // Negative if `to` is the earlier one.
-inline Duration between(StampTime from, StampTime to) {
-  return (static_cast<int32_t>((static_cast<uint32_t>(to) - static_cast<uint32_t>(from)) << kRankBits) >> kRankBits) *
-         1ms;
+inline int32_t ms_between(StampTime from, StampTime to) {
+  return static_cast<int32_t>((static_cast<uint32_t>(to) - static_cast<uint32_t>(from)) << kRankBits) >> kRankBits;
 }
+inline Duration between(StampTime from, StampTime to) { return ms_between(from, to) * 1ms; }
 
 inline MeshTime nearest(StampTime time, MeshTime now) {
   return std::chrono::floor<std::chrono::milliseconds>(now) + between(stamp_time(now), time);
