@@ -1,7 +1,7 @@
 # stale-site-seals: running routers that missed a rotation seal without a verdict that they refuse
 
 **State:** partly fixed; the rest was not reached.
-**Known issue:** If the operator's old key was lost, running routers that still have the old `operator.pub`, have a running neighbour that lacks the newer verdicts too, and are joined to the rest of the mesh through at most `f` routers raise an alarm, but seal without verdicts that rest on the new key. Whether or not it was lost, so do two running neighbours with a later `operator.pub` behind a router with an old one. `tally` there says that its answer may be behind.
+**Known issue:** If the operator's old key was lost, running routers that still have the old `operator.pub`, have a running neighbour that lacks the newer verdicts too, and are joined to the rest of the mesh through at most `f` routers raise an alarm, but seal without verdicts that rest on the new key. So do the routers behind them. `tally` there says that its answer may be behind.
 
 **How it showed.** It is the limit of the fix for [old-image-misses-convictions](old-image-misses-convictions.md), and was found in writing that.
 
@@ -11,7 +11,7 @@
 
 **A fix to try.** At a rotation the old key could sign the new one, and routers could show that to their neighbours as a reason to wait. No liar could forge it.
 
-**Test.** `ARunningSiteWithAnOldOperatorsKey.*` is expected to fail with one link to the mesh, and holds with two. `ARunningSiteBehindAnOldImage.*` is expected to fail too.
+**Test.** `ARunningSiteWithAnOldOperatorsKey.*` is expected to fail with one link to the mesh, and holds with two. `ARunningSiteBehindAnOldImage.*` was expected to fail too.
 
 **Fix.** After a rotation the folder signs nothing until every router has signed that it has the new key, or the operator gives `--despite-partition`. So no verdict rests on a key that a running router lacks.
 That needs no old key, which the fix above does. And `tally` in such a site lacks [a quorum](../most-of-the-mesh.md) that agrees, and exits with 3. See `test_confirmations.py`.
@@ -40,8 +40,26 @@ A thief of the key in use can sign a retirement, and with a liar's forgery make 
 While the new file is being handed out, a liar can make the routers that lack it wait until they have it.
 
 **What is left.** With a lost key the proof above holds, and `ARunningSiteWithAnOldOperatorsKey` stays an expected failure. The same goes for rotations by earlier releases.
-Routers with a later key behind an old image (`ARunningSiteBehindAnOldImage`) gain nothing: the retirement is public, so a liar can show it and claim to refuse records, and they would wait for ever.
+Routers with a later key behind an old image gained nothing from it: the retirement is public, so a liar can show it and claim to refuse records, and they would wait for ever.
 The old image would have to pass on the records that it refuses, for them to judge. That was not tried: it would relay what it has not stored, and be charged for a liar's forgeries.
 
 **A tester** rotated on three real routers, at a terminal: with a passphrase, without one, and with a lost key. The guide's way back to 0.3.0 worked, and so did the way forward again.
 But one wrong old passphrase costs the retirement, with no second try. Ctrl-C does nothing at that prompt, so Ctrl-C and Enter rotate the key too. To refuse a wrong passphrase that was typed, unless it is empty, would mend both.
+
+## Routers behind an old image wait
+
+A router that refuses records says in its advertisement whether it may have an old key: it has no history, or has been shown its key's retirement. Such a router waits itself.
+Those who hear under half of their partition for its refusals cannot know what they lack, and wait with it, if their `operator.pub` shows that there has been a rotation. Their alarm names it.
+
+| weighed | why not |
+|---|---|
+| Wait behind any router that refuses | That is the patch above: a forger would stop all behind a correct router, in any mesh |
+| Wait behind one that says that it is waiting | Two such routers would keep each other waiting |
+| The old image passes on what it refuses | It would give liars no new power, but must hold and relay any amount that it cannot check. Not built |
+
+**Test.** `ARunningSiteBehindAnOldImage.*`, `ARetirement.MakesThoseWait…` and `ARunningSiteBehindAnEmptyDisk.*`.
+
+**Cost.** It trades a wrong seal for a wait, and the wait can be a liar's doing. Once a mesh has had a rotation, liars that lie on every way from some routers to half of the mesh can stop those routers' seals and answers, until `tally resume` is given to each, and again with each new claim.
+Forwarding and exclusion go on. Such liars could always cut those routers off, or withhold verdicts from them without a word. Nothing changes while no record is refused.
+
+**What is left** is the lost key, where a running router gets the very bytes that a forger could send it. To wait there would let liars do the same in every mesh.

@@ -373,7 +373,49 @@ TEST(ARunningSiteBehindAnOldImage, SealsNothingWithoutWhatItsGatewayRefuses) {
   convict(yard);
   give_old_key(yard, "f");
   EXPECT_EQ(yard.running("f"), "");
-  known_bug("stale-site-seals", [&] { EXPECT_EQ(yard.running("gh"), ""); });
+  EXPECT_EQ(yard.running("gh"), "");
+  EXPECT_THAT(yard['g'].alarms, Contains(HasSubstr("Give f the latest operator.pub")));
+  for (const char name : {'g', 'h'}) yard[name].seals = 0;
+  yard.start("f");
+  yard.run(30s);
+  EXPECT_EQ(yard.running(yard.names), "abcde");
+  EXPECT_EQ(yard['g'].seals + yard['h'].seals, 0);
+  give_latest_key(yard, "f");
+  EXPECT_EQ(yard.running(yard.names), yard.names);
+  for (const char name : yard.names) EXPECT_TRUE(yard.holds(name, kConviction)) << name;
+}
+
+TEST(ARunningSiteBehindAnOldImage, GoesOnAtTheOperatorsWord) {
+  Yard yard(kWithASite);
+  yard.wipe("f");
+  convict(yard);
+  give_old_key(yard, "f");
+  ASSERT_EQ(yard.running("gh"), "");
+  for (const char name : {'g', 'h'}) ASSERT_EQ(yard[name].router.value().resume(true), "");
+  yard.run(5s);
+  EXPECT_EQ(yard.running("gh"), "gh");
+}
+
+TEST(ARunningSiteBehindAnOldImage, GoesOnIfItHasAWayRoundThat) {
+  Yard yard(kWithASite + std::string(" dg"));
+  yard.wipe("f");
+  convict(yard);
+  give_old_key(yard, "f");
+  EXPECT_EQ(yard.running(yard.names), "abcdegh");
+}
+
+TEST(ARunningSiteBehindAnEmptyDisk, IsNotHeldUpByAForgerIfTheOperatorsKeyWasNeverReplaced) {
+  Yard yard(kWithASite);
+  yard.wipe(yard.names);
+  give_old_key(yard, yard.names);
+  pb::Record forged = verdict::pardon(20);
+  forged.mutable_pardon()->mutable_signature()->front() ^= 1;
+  yard.wipe("f");
+  yard.start("f");
+  for (Duration time{}; time < 1s; time += kPollPeriod) yard.say('e', "f", forged), yard.run(kPollPeriod);
+  yard.run(8s);
+  ASSERT_THAT(yard['f'].alarms, Contains(HasSubstr("refused records from e")));
+  EXPECT_EQ(yard.running("fgh"), "gh");
 }
 
 pb::Signed retirement_of_old_key() { return wire::sign(pb::Retirement(), crypto::SecretKey(crypto::Secret{})); }
@@ -424,6 +466,15 @@ TEST_F(ARetirement, MakesARunningSiteWithOneLinkWaitThroughRestartsUntilItHasThe
     }
   }
   give_latest_key(yard_, "fgh");
+  EXPECT_EQ(yard_.running(yard_.names), yard_.names);
+  for (const char name : yard_.names) EXPECT_TRUE(yard_.holds(name, kConviction)) << name;
+}
+
+TEST_F(ARetirement, MakesThoseWaitThatHaveTheLatestKeyBehindARunningRouterThatLacksIt) {
+  give_old_key(yard_, "f");
+  convict(yard_);
+  expect_site_to_wait();
+  give_latest_key(yard_, "f");
   EXPECT_EQ(yard_.running(yard_.names), yard_.names);
   for (const char name : yard_.names) EXPECT_TRUE(yard_.holds(name, kConviction)) << name;
 }

@@ -36,14 +36,19 @@ void Refusals::load(const std::map<std::string, std::string>& stored) {
 }
 
 void Refusals::open(RouterId neighbor) {
-  if (senders_.erase(neighbor) > 0) flooding_.set_refused(senders_);
+  if (senders_.erase(neighbor) > 0) advertise();
 }
 
 void Refusals::on_refused(RouterId from, const pb::Record& message) {
   const auto record = senders_.contains(from) ? std::nullopt : ledger_.read(message);
   if (!record || !would_change_a_verdict(*record, ledger_.records())) return;
   senders_.insert(from);
-  flooding_.set_refused(senders_);
+  advertise();
+}
+
+void Refusals::advertise() {
+  has_said_so_ = may_have_old_key();
+  flooding_.set_refused(senders_, has_said_so_);
 }
 
 void Refusals::set_key_retired(bool is_retired) {
@@ -52,7 +57,7 @@ void Refusals::set_key_retired(bool is_retired) {
 
 void Refusals::overrule() {
   senders_.clear();
-  flooding_.set_refused({});
+  advertise();
   overruled_ = topology_.refused();
   surveyed_.reset();
   blockers_.clear();
@@ -70,7 +75,7 @@ bool Refusals::has_voucher() const {
 void Refusals::poll(bool was_absent, bool has_heard_all) {
   if (!is_in_doubt_ && !has_note_ && senders_.empty() && overruled_.empty() && topology_.refused().empty()) return;
   const auto is_gone = [&](RouterId sender) { return !links_.find(sender) || !links_.find(sender)->session(); };
-  if (std::erase_if(senders_, is_gone) > 0) flooding_.set_refused(senders_);
+  if (std::erase_if(senders_, is_gone) > 0 || may_have_old_key() != has_said_so_) advertise();
   if (surveyed_ != topology_.revision() && surveys_.due(clock_.now())) survey();
   set_in_doubt(weigh(was_absent, has_heard_all));
 }
@@ -107,7 +112,10 @@ void Refusals::survey() {
   }
   blockers_.assign(blockers.begin(), blockers.end());
   hears_too_few_ = !border.empty() && 2 * heard.size() < largest_island(topology_, self_);
-  is_certain_ = verdict::need_more_than(liars(), border);
+  const auto may_be_old = [&](RouterId blocker) { return topology_.node(blocker).may_have_old_key; };
+  const bool is_behind_old_key =
+      hears_too_few_ && !self_.operator_key.retired().empty() && std::ranges::any_of(blockers_, may_be_old);
+  is_certain_ = is_behind_old_key || verdict::need_more_than(liars(), border);
   was_certain_ &= 2 * heard.size() <= self_.certificate.mesh_size;
 }
 

@@ -5,6 +5,9 @@
 // A router may lack a verdict if it has no other link, or f liars cannot account for those links. Unless it and a
 // neighbour have histories, it must also hear half of its island. A liar can hold up no other, and none with a way
 // round it. But one that has proof that its operator.pub is out of date (retirements.h) supposes no liar.
+//
+// Such a router says so, as does one without a history, which may be an old image. If the operator's key has ever been
+// replaced, those who hear under half of their island for its refusals cannot know what they lack, and wait too.
 #pragma once
 
 #include "routing/flooding.h"
@@ -48,6 +51,8 @@ class Refusals {
  private:
   bool weigh(bool was_absent, bool has_heard_all);
   size_t liars() const { return is_key_retired_ ? 0 : ledger_.f(); }
+  bool may_have_old_key() const { return is_key_retired_ || !ledger_.has_history(); }
+  void advertise();
   void survey();
   void set_in_doubt(bool is_in_doubt);
 
@@ -62,9 +67,10 @@ class Refusals {
   std::vector<RouterId> blockers_;
   routing::Topology::Refused overruled_;
   bool hears_too_few_ = false;  // under half of its island
-  bool is_certain_ = false;     // liars cannot account for all that is refused on its way here
+  bool is_certain_ = false;     // what is refused on its way here cannot be put down to liars
   bool was_certain_ = false;    // and it has only been cut off from the rest since
   bool is_key_retired_ = false;
+  bool has_said_so_ = false;  // that it may have an old key
   bool is_in_doubt_ = false;
   bool has_note_ = false;
   std::optional<Instant> mapped_at_;  // until then, links that were syncing at the first doubt may not be in the map
