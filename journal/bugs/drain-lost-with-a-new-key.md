@@ -13,7 +13,7 @@ A tester then restored the same backup under one more key, and the drain was los
 
 The intact disk of a compromised router gets no more trust than a backup: whoever had the key could write to it too.
 
-**Also.** `tally drain` confirmed a lasting drain that was on one disk alone. Now a neighbour that [is asked](../fragile-limits.md) says when it has stored a version (`drains_stored`), and without `f` + 1 of those, or all, the command exits with 3.
+**Also.** `tally drain` confirmed a lasting drain that was on one disk alone. Now a neighbour says when it has stored a version (`drains_stored`), and without `f` + 1 of those, or all, the command exits with 3.
 At first one was enough, since `f` + 1 gives status 3 at every small edge with a dead link. A second reader showed that such a drain is still lost with a new key, or if that one lies. The drain is obeyed either way, so the status only tells the truth.
 
 **Test.** `test_lost_disk.py -k "backup_and_a_new_key or one_more_key or is_confirmed"`, and the statuses in `drain_b` and `start_and_drain_alone` there.

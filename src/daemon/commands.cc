@@ -151,7 +151,7 @@ Json drain(const CommandTarget& target, const Json& request) {
   const bool drained = request.value("drained", true);
   if (const std::string neighbor = request.value("neighbor", ""); !neighbor.empty())
     return done_unless(target.router.set_link_drained(neighbor, drained));
-  target.router.set_drained(drained, !drained || request.value("keep", false));
+  target.router.set_drained(drained, request.value("keep", false));
   return Json::object();
 }
 

@@ -34,7 +34,6 @@ void Drains::claim() {
 
 void Drains::on_inventory(RouterId from, const pb::Inventory& inventory) {
   stored_.erase(from);
-  if (asks_) ask(from);
   if (inventory.has_your_drains()) recall(from, inventory.your_drains(), inventory.your_drains_generation());
   if (is_adopted_ || version_ == 0) return;
   heard_.insert(from);
@@ -82,17 +81,6 @@ bool Drains::is_confirmed(RouterId from, const pb::KeptDrains& kept) {
   return std::cmp_greater_equal(words, std::min(ledger_.f() + 1, links_.all().size()));
 }
 
-void Drains::ask_for_confirmations() {
-  if (std::exchange(asks_, true)) return;
-  for (const auto& link : links_.all()) ask(link->neighbor());
-}
-
-void Drains::ask(RouterId neighbor) {
-  pb::Control message;
-  message.set_drains_stored(0);
-  links_.send(neighbor, message);
-}
-
 std::vector<RouterId> Drains::stored_by() const {
   std::vector<RouterId> neighbors;
   for (const auto& [neighbor, version] : stored_) {
@@ -103,7 +91,6 @@ std::vector<RouterId> Drains::stored_by() const {
 
 // What the operator has said since the start is later than that, whatever the clock says.
 void Drains::take(const pb::KeptDrains& kept) {
-  ask_for_confirmations();
   does_router_last_ = given_router_.value_or(kept.router());
   flooding_.set_drained(does_router_last_ || is_given_a_drain_);
   neighbors_.clear();
@@ -129,7 +116,6 @@ void Drains::set_router(bool is_drained, bool lasts) {
   flooding_.set_drained(is_given_a_drain_ = is_drained);
   if (is_drained && !lasts) return;
   given_router_ = is_drained;
-  if (lasts) ask_for_confirmations();
   // An undo is always kept: a neighbour that is off may hold a drain that this disk has lost.
   if (!std::exchange(does_router_last_, is_drained) || !is_drained || !is_adopted_) save_change();
 }
@@ -139,7 +125,6 @@ bool Drains::set_link(RouterId neighbor, bool is_drained) {
   if (is_drained && neighbors_.size() == kMostLinks) return false;
   if (is_drained) neighbors_.insert(neighbor);
   given_links_[neighbor] = is_drained;
-  ask_for_confirmations();
   flooding_.set_drained_links(neighbors_);
   save_change();
   return true;

@@ -11,7 +11,7 @@ namespace tallymesh {
 
 class Drains {
  public:
-  Drains(const wire::Self& self, const Clock& clock, link::Links& links, routing::Flooding& flooding,
+  Drains(const wire::Self& self, const Clock& clock, const link::Links& links, routing::Flooding& flooding,
          verdict::Ledger& ledger, Journal& journal)
       : self_(self), clock_(clock), links_(links), flooding_(flooding), ledger_(ledger), journal_(journal) {}
 
@@ -25,7 +25,6 @@ class Drains {
   // The neighbours that could hand back what lasts now.
   std::vector<RouterId> stored_by() const;
   // One that lasts goes on doing so until it is undone: a script that drains before a restart must not end it.
-  // Neighbours confirm a drain, or an undo, that `lasts`.
   void set_router(bool is_drained, bool lasts);
   // False if too many are drained already.
   bool set_link(RouterId neighbor, bool is_drained);
@@ -37,8 +36,6 @@ class Drains {
   void recall(RouterId from, const pb::Signed& advertisement, uint32_t signed_under);
   bool is_confirmed(RouterId from, const pb::KeptDrains& kept);
   void advertise();
-  void ask_for_confirmations();
-  void ask(RouterId neighbor);
   void take(const pb::KeptDrains& kept);
   void save_change();
   void save();
@@ -47,7 +44,7 @@ class Drains {
 
   const wire::Self& self_;
   const Clock& clock_;
-  link::Links& links_;
+  const link::Links& links_;
   routing::Flooding& flooding_;
   verdict::Ledger& ledger_;
   std::string owner_;  // of the first entry on the disk
@@ -59,7 +56,6 @@ class Drains {
   uint32_t found_generation_ = 0;                   // the key of that one, if it is known
   bool is_adopted_ = false;                         // they are advertised as the present key's
   std::map<RouterId, std::string> of_earlier_key_;  // the drains that each neighbour has handed back
-  bool asks_ = false;                               // its neighbours are to say what they have stored
   std::set<RouterId> heard_;                        // since the start
   std::map<RouterId, uint64_t> stored_;             // the version that each neighbour has stored
 

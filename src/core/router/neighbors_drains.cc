@@ -29,15 +29,11 @@ void NeighborsDrains::keep(const wire::Certificate& neighbor, uint64_t version, 
 }
 
 void NeighborsDrains::open(RouterId neighbor, pb::Inventory& inventory) {
-  asking_.erase(neighbor);
   const auto one = kept_.find(neighbor);
   if (one == kept_.end()) return;
   *inventory.mutable_your_drains() = one->second.says.advertisement();
   inventory.set_your_drains_generation(one->second.says.generation());
-}
-
-void NeighborsDrains::on_asked(RouterId neighbor) {
-  if (asking_.insert(neighbor).second && kept_.contains(neighbor)) untold_.insert(neighbor);
+  untold_.insert(neighbor);
 }
 
 void NeighborsDrains::poll() {
@@ -46,7 +42,7 @@ void NeighborsDrains::poll() {
     if (!one.writes.take(clock_.now())) return false;
     ledger_.store_aside(key_of_drains(neighbor), one.says.SerializeAsString());
     one.ticket = ledger_.last_ticket();
-    if (asking_.contains(neighbor)) untold_.insert(neighbor);
+    untold_.insert(neighbor);
     return true;
   });
   std::erase_if(untold_, [&](RouterId neighbor) {

@@ -16,9 +16,7 @@ class NeighborsDrains {
   void keep(const wire::Certificate& neighbor, uint64_t version, const pb::Signed& advertisement);
   // Hands them back.
   void open(RouterId neighbor, pb::Inventory& inventory);
-  // A `drains_stored` of 0 is the question. It holds for the session.
-  void on_asked(RouterId neighbor);
-  // Stores them, and then says so to those that have asked.
+  // Stores them, and then says so.
   void poll();
 
  private:
@@ -36,7 +34,6 @@ class NeighborsDrains {
   verdict::Ledger& ledger_;
   std::map<RouterId, Kept> kept_;
   std::set<RouterId> unsaved_;
-  std::set<RouterId> asking_;
   std::set<RouterId> untold_;
 };
 
