@@ -184,6 +184,17 @@ TEST_F(ALossJudge, ExcusesOneBurstObjectsToTheNextAndChargesItIfNobodyDeclaresIt
   EXPECT_EQ(compare(again(), burst), (Offences{Offence::kSomeLoss, Offence::kUndeclaredCongestion}));
 }
 
+// A detour is often the way back of older traffic.
+TEST_F(ALossJudge, LimitsABurstOnlyAfterSixIntervalsWithPacketsInItsOwnDirection) {
+  const Traffic burst{.lost = 5000, .pleas = {.undeclared = 5000}};
+  for (const int with_packets : {5, 6}) {
+    judge_after(7, {.sent = 0}, {.sent = 0});
+    for (int interval = 1; interval < with_packets; ++interval) judge({});
+    EXPECT_EQ(judge(burst), none_);
+    EXPECT_EQ(last().is_settled, with_packets == 5);
+  }
+}
+
 TEST_F(ALossJudge, DebitsBothWaysOfASpanThatGetsNoAnswer) {
   next({.sent = 4});
   last().arrived.shares = {{6, 0}};
