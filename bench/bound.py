@@ -10,6 +10,7 @@ Use it before changing a check that a run fails: the check asks too much only if
   everyone   its max-min fair share among all traffic: more would have to be taken from one that has no more
 """
 import argparse
+import json
 from pathlib import Path
 
 import numpy as np
@@ -29,7 +30,10 @@ def main():
     mesh.no_transit |= {mesh.names.index(name) for name in args.without}
     least, reached = fluid.least_loss(mesh)
     print(f"All traffic: shortest paths lose {fluid.loss_on_shortest_paths(mesh):.1%}. "
-          f"No routing loses less than {least:.1%}, and one loses {reached:.1%}.\n")
+          f"No routing loses less than {least:.1%}, and one loses {reached:.1%}.")
+    figures = json.loads((args.run / "report.json").read_text())["figures"]
+    lately = f", and {figures['final_loss']:.1%} in its last 10 s" if "final_loss" in figures else ""
+    print(f"The run lost {figures['total_loss']:.1%}{lately}.\n")
     if args.total or not mesh.streams:
         return
     background = {pair: (*pair, mesh.background[pair]) for pair in zip(*np.nonzero(mesh.background))}

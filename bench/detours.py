@@ -74,7 +74,7 @@ def plan(name, seed):
     mesh.no_transit = {hub}
     attack = {"routers": [mesh.names[hub]], "action": "drop", "rate": 0.02, "cover": "none"}
     scenario.update(duration_s=DURATION_S, events=[{"at_s": ATTACK_S, "attack": attack}])
-    bound = lambda room: fluid.least_loss(dataclasses.replace(mesh, capacities=room * mesh.capacities), rounds=30)[0]
+    bound = lambda room: fluid.least_loss(dataclasses.replace(mesh, capacities=room * mesh.capacities))[0]
     rooms = [1] if bound(1) < 0.1 else [1, next((room for room in ROOMS if bound(room) < 0.03), ROOMS[-1])]
     return [(room, with_capacities(scenario, room * mesh.capacities[::2])) for room in rooms]
 

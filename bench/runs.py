@@ -59,12 +59,12 @@ def one_customer(seed, duration_s=75, victim_pps=500, background_pps=1000, new_f
     return scenario
 
 
-def run(scenario, mode="sim", tally=TALLY):
-    return run_with_totals(scenario, tally, mode)[0]
+def run(scenario, mode="sim", tally=TALLY, more_figures=None):
+    return run_with_totals(scenario, tally, mode, more_figures)[0]
 
 
-def run_with_totals(scenario, tally, mode="sim"):
-    """The run's Outcome, and the totals of its report."""
+def run_with_totals(scenario, tally, mode="sim", more_figures=None):
+    """The run's Outcome, and the totals of its report. `more_figures` is given the folder of the run's records."""
     with tempfile.TemporaryDirectory(prefix="tally-bench-") as folder:
         file, out = Path(folder) / "scenario.yaml", Path(folder) / "run"
         file.write_text(yaml.safe_dump(scenario))
@@ -72,7 +72,9 @@ def run_with_totals(scenario, tally, mode="sim"):
         ran = subprocess.run([tally, mode, "run", file, "--out", out, *threads], capture_output=True, text=True)
         if ran.returncode not in (0, 1):
             sys.exit(f"{scenario['name']}, seed {scenario['seed']}: exit status {ran.returncode}\n{ran.stderr}")
-        return read_outcome(file, out, ran.returncode), json.loads((out / "report.json").read_text())["totals"]
+        outcome = read_outcome(file, out, ran.returncode)
+        outcome.figures.update(more_figures(out) if more_figures else {})
+        return outcome, json.loads((out / "report.json").read_text())["totals"]
 
 
 def run_all(scenarios, jobs, **how):

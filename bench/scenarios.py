@@ -6,8 +6,11 @@
 
 Exits with 1 if any run misses a limit.
 """
+import json
+import statistics
 import sys
 
+import fluid
 import runs
 
 DEFAULT = ["one-customer", "colluding-rewrite", "honest-storm", "cascade", "excuses", "split"]
@@ -18,6 +21,12 @@ def faults_of(outcome):
     return [f"{name} {outcome[name]:.4g}" for name in outcome.misses] or ["tally's own checks"] * outcome.status
 
 
+def losses_of(folder):
+    """The lab measures the loss of a whole run only."""
+    figures = json.loads((folder / "report.json").read_text())["figures"]
+    return {"loss": figures.get("final_loss", figures["total_loss"]), "least_loss": fluid.least_loss_at_end(folder)}
+
+
 def row(name, by_seed):
     outcomes = by_seed.values()
     missed = [f"seed {seed}: {', '.join(faults)}" for seed, outcome in by_seed.items() if (faults := faults_of(outcome))]
@@ -26,6 +35,7 @@ def row(name, by_seed):
         f"{len(outcomes) - len(missed)} of {len(outcomes)}",
         *(runs.seconds(runs.worst(outcomes, figure)) for figure in FIGURES),
         f"{runs.worst(outcomes, 'control_share'):.2%}",
+        *(f"{statistics.mean(outcome[loss] for outcome in outcomes):.1%}" for loss in ("loss", "least_loss")),
         "; ".join(missed),
     ]
 
@@ -44,14 +54,15 @@ def main():
         for seed in [scenario["seed"], *range(args.first_seed, args.first_seed + args.seeds)]:
             scenarios[name, seed] = {**scenario, "seed": seed}
     mode = "lab" if args.lab else "sim"
-    outcomes = runs.run_all(scenarios, 1 if args.lab else args.jobs, mode=mode)
+    outcomes = runs.run_all(scenarios, 1 if args.lab else args.jobs, mode=mode, more_figures=losses_of)
 
     rows = [row(name, {seed: o for (n, seed), o in outcomes.items() if n == name}) for name in args.names]
     text = (
         f"# The acceptance scenarios in the {'lab' if args.lab else 'simulator'}\n\n"
         f"From `bench/scenarios.py`: each file's own seed and {args.seeds} others, judged by `scripts/check-run`. "
-        "Each figure is the worst of all seeds.\n\n"
-        + runs.table(["scenario", "hold", *FIGURES, "control bytes", "misses"], rows)
+        "Each figure is the worst of all seeds, but the two losses are means: of all traffic in "
+        f"{'the whole run' if args.lab else 'the last 10 s'}, and the least that any routing loses at the end.\n\n"
+        + runs.table(["scenario", "hold", *FIGURES, "control bytes", "loss", "least possible", "misses"], rows)
     )
     print(text)
     return any(map(faults_of, outcomes.values()))
