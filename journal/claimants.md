@@ -36,4 +36,4 @@ No rule of the queue mends that without taking more from the unclaimed, who [pay
 Details that [the manual](../docs/policy.md#queues) leaves out, as they stood at `010bce74`.
 
 - Ingresses that never wait have no weight there, and can be most of the traffic. So in a queue of over 32 KB the rescued weigh four times as much again, while together they have had under a third of the last 128 to 256 KB.
-  So do an ingress's other victims, while they and the rescued have had under half as much as the ingresses without victims, and all victims together under twice as much.
+  So do an ingress's other victims, [by now in any queue](equal-parts.md), while they and the rescued have had under half as much as the ingresses without victims, and all victims together under twice as much.

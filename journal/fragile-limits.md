@@ -16,8 +16,27 @@ So 0.3.0 meets both limits by luck. The samples are too small to show that 0.4.0
 **What was done.** The simulator has each router search its map, as before. A neighbour confirms drains only when it is asked, and the end of a scenario's drain does not ask; `tally drain` does.
 Both changes were made to get the earlier draws back. **Neither is a cure**, and the second adds a question to the protocol that users gain little from. No limit, seed or test was changed.
 
-**What is left.** Any change that adds a datagram can fail either test again: `rolling-upgrade` about one time in three. The limits should come from many draws, as `allowance` does for `edge-of-life`. Then the question can go.
-Nothing was done about [the loss after the storm](bugs/loss-after-the-storm.md).
+## The cures
+
+`tally sim run --redraw N` gives the routers other random choices, and leaves the seed's traffic and faults. The question for drains is gone again. The simulator's search stays, as a running router has made one.
+
+**`calm-after-storm`.** The stream lost because [a claim did not get its third of a thin link](equal-parts.md). On four redraws of seed 116 it lost 1.8, 9.7, 12 and 5.2%, and loses 1.4, 0.7, 2.0 and 3.9%.
+
+**`rolling-upgrade`.** A print of each drop and each objection showed who declares, and why.
+
+| routers | while this is away | why no allowance covers it |
+|---|---|---|
+| `hu`, `hr`; `nl`; `gr`, `bg` | `sk`; `uk`; `hu` | the only other way is too thin, and the loss is over 1.7% of a steady segment's half minute. Promise 2 demands the word |
+| `be` | `uk` | the same way, but on a new segment. Its burst lies across two intervals |
+| `lu`, and by chance `de` | `nl` | the shortest detour is thin. A wider one exists, but buckets take 1.5 s to find it |
+| `ro` | `hu` | **a fault of the judge.** The segment had carried packets for 5 s, but entries for the other direction counted as its six intervals |
+| by chance `dk`, or early `bg` and `gr` | | traffic that leaves a `congested` router fills a thin link |
+
+The judge counts only intervals with packets in the segment's own direction, as the manual said. Seed 102 gave 8 7 7 7 6 7 before, and 7 6 6 5 7 after; seeds 21 and 101 give 6.
+The first four after it were run with a looser form, which looked only at the last seven entries.
+
+**Not done.** A burst that may lie across two intervals, with no more packets in all, would spare `be` and `de`. But two tests of the account demand that the second interval is not excused, and they are right that it doubles the time of harm.
+Detours that are chosen by width would spare `lu` and `de`, for one more search at each change of the map.
 
 ## A third test, on a busy host
 

@@ -1,7 +1,6 @@
 # false-victims: junk that is marked as protected takes most of a link
 
-**State:** partly fixed; the rest was tried and failed.
-**Known issue:** An ingress that needs less than its fair share of a full link loses packets if other ingresses claim victims there: up to a third of its share beside one false claim, and half beside several customers that surge.
+**State:** fixed.
 
 **How it showed.** docs/limits.md admitted it. On seeds 1 to 6 of the test below, customers that need under half of the link lost 41 to 51%.
 
@@ -17,7 +16,7 @@
 **Cost.** A true victim that is above its floor gets a third of a full link, where it got four fifths, and the acceptance scenarios [`cascade`](victim-in-a-cascade.md) and [`calm-after-storm`](loss-after-the-storm.md) now miss a limit. A false one still gets that third, and more with [other routers' names](junk-in-anothers-name.md) or a second way to the link.
 Junk reports had been held off only because customers became victims (`JunkReportsByManyWays`), so reports beyond their budget now weigh a quarter of an ingress.
 
-**What is left.** A claim still raises its ingress's share at the cost of all who have none. `AnIngressThatIsWithinItsShare` has two tests of that, which are expected to fail.
+**What that left.** A claim still raised its ingress's share at the cost of all who had none.
 A cap was tried in `FairLines::weights`: claims raise no share above four times the unclaimed shares divided by the claimed, so that the unclaimed keep their fifth. The case of four surges below then loses under 3% as real processes, its test holds, and one false claim costs what it did.
 `one-customer` and `honest-storm` held on three seeds each, and `long-flows` on three of four. But on its own seed its settled loss went from 0.9% to 5%, against a limit of 1%. That was not traced, so the cap was not kept.
 
@@ -27,3 +26,9 @@ The two new tests are not as strict as the one they replace, nor can they be, as
 
 Another reader asked whether the controls of `AnIngressThatIsWithinItsShare` fail by this bug. In a copy of the lighter one, chance got some customers claimed on each of six seeds. Of twelve seeds, six lost 4% or more, and with claims patched out none did.
 They still lost 2.5 to 3.6%, which was not traced. The heavier control lost nothing on twelve seeds either way, so its rare failures are not shown to be this bug's.
+
+## The rest
+
+**Fix.** While a link carries victims, an ingress that asks for no more than an equal part of it outweighs them all: see [equal parts](../equal-parts.md).
+
+**Test.** The two tests of `AnIngressThatIsWithinItsShare` lost 34% and 8%, and lose 0.3% and at most 0.1%. `Queue.NoClaimTakesFromAnIngressThatAsksForLessThanAnEqualPart` shows the rule.

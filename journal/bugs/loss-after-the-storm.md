@@ -40,3 +40,6 @@ Tried again, only for egresses with no rescued customer: 1 of 8 seeds missed, wi
 **Cost.** A dropper that keeps the order of a queue, and spares nobody, gets its victim back if the detour loses more.
 
 **Second reader.** Some 140 simulated droppers that plead congestion and spare nobody ran with the rule and without it, beside thin and full detours. None kept a victim only with the rule, but few reached it: in those the harm lasted up to 9 s longer. The cost above follows from the code, and was not seen.
+
+**Traced.** A large claimed flow [bore all of a thin link's overload](../equal-parts.md), so the small flows that could have left it stayed. With that mended, the worst of 12 runs loses 3.9% where it lost 12%, and 2 miss the limit where 4 did.
+The test's ceiling and counts are unchanged.

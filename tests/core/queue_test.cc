@@ -276,6 +276,24 @@ TEST(Queue, TheClaimedGetAThirdOfALinkAndNoMoreBesideManyIngressesThatNeverWait)
   EXPECT_NEAR(sources[0].passed, 0.35 * 5 * kPerSecond, 0.05 * 5 * kPerSecond);
 }
 
+// Its queue is never deep. The loss must fall on those that can move, and a large flow seldom can.
+TEST(Queue, TheClaimedLoseNothingWithinTheirThirdOfAThinLink) {
+  std::vector sources{Source{from(0, Class::kProtected), 110}, Source{from(1), 83}, Source{from(2), 71}};
+  for (uint16_t router = 3; router < 19; ++router) sources.push_back({from(router), router});
+  offer(sources, kCapacity / 5);
+  EXPECT_LT(sources[0].dropped, 0.01 * 5 * 110);
+  EXPECT_GT(sources[1].dropped, 0);
+}
+
+TEST(Queue, NoClaimTakesFromAnIngressThatAsksForLessThanAnEqualPart) {
+  for (const bool are_rescued : {false, true}) {
+    auto sources = beside(4, Class::kProtected, {from(0), 360});
+    for (Source& source : sources) source.origin.is_rescued = are_rescued;
+    offer(sources);
+    EXPECT_EQ(sources[0].dropped, 0) << are_rescued;
+  }
+}
+
 // Each weighs half as much as all the unclaimed together.
 TEST(Queue, EachOfThreeClaimantsGetsAFifthOfALinkBesideManyIngressesThatNeverWait) {
   constexpr int kPerSecond = 20000;

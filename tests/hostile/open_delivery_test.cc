@@ -238,41 +238,33 @@ events: [{}])";
   return 1 - delivered / sent;
 }
 
-// By seed, when no one surges. Chance still gets a few claimed.
-std::map<int, double> control_losses(int pps) {
-  std::map<int, double> losses;
+// On each of many seeds.
+std::vector<double> losses_at_a_beside(const std::vector<std::string>& busy, int pps, std::string_view events = {}) {
+  std::vector<double> losses;
   for (int seed = 1; seed <= (has_sanitizers() ? 1 : kSeedsOfAMarginalTest); ++seed)
-    losses[seed] = loss_at_a_beside({"b", "c", "d", "x"}, 5, pps, {}, seed);
+    losses.push_back(loss_at_a_beside(busy, 5, pps, events, seed));
   return losses;
 }
 
-// A count says nothing of how much is lost. Seeds that were not run count as no loss.
-double mean_of(const std::map<int, double>& losses) {
-  double sum = 0;
-  for (const auto& [seed, loss] : losses) sum += loss;
-  return sum / kSeedsOfAMarginalTest;
+// Chance gets a few of them claimed.
+TEST(AnIngressThatIsWithinItsShare, LosesNothingToManyCustomersOfOthers) {
+  EXPECT_THAT(losses_at_a_beside({"b", "c", "d", "x"}, 300), testing::Each(testing::Lt(0.01)));
+}
+
+// While nobody is claimed, chance decides who loses in so short a queue: 2.4% on average, give or take 1.2 for a seed.
+TEST(AnIngressThatIsWithinItsShare, LosesLittleBesideOthersThatAskForALittleMore) {
+  const std::vector<double> losses = losses_at_a_beside({"b", "c", "d", "x"}, 100);
+  EXPECT_LT(std::reduce(losses.begin(), losses.end()) / kSeedsOfAMarginalTest, 0.04);
+  EXPECT_LE(std::ranges::count_if(losses, [](double loss) { return loss >= 0.04; }), kSeedsOfAMarginalTest / 2);
 }
 
 TEST(AnIngressThatIsWithinItsShare, LosesNothingToSurgesThatAreClaimed) {
-  std::map<int, double> control = control_losses(300);
-  ASSERT_TRUE(fails_no_more_often_than("false-victims", {.failures = 3, .seeds = 100},
-                                       [&](int seed) { return control[seed] < 0.02; }));
-  ASSERT_LT(mean_of(control), 0.01);  // recorded as 0.13%, with a standard deviation of 0.5% for one seed
-  const double loss = loss_at_a_beside({"b", "c", "d", "x"}, 1, 300);
-  known_bug("false-victims", [&] { EXPECT_LT(loss, 0.02); });
+  EXPECT_LT(loss_at_a_beside({"b", "c", "d", "x"}, 1, 300), 0.02);
 }
 
 TEST(AnIngressThatIsWithinItsShare, LosesNothingToJunkThatIsCalledProtected) {
-  // The control itself loses 2% on 84 seeds of 100, so a count at that limit would let any loss pass.
-  std::map<int, double> control = control_losses(100);
-  ASSERT_LT(mean_of(control), 0.07);  // recorded as 4.3%, with a standard deviation of 2.5% for one seed
-  ASSERT_TRUE(fails_no_more_often_than("false-victims", {.failures = 40, .seeds = 100},
-                                       [&](int seed) { return control[seed] < 0.04; }));
   constexpr auto kJunk = "{at_s: 5, attack: {routers: [x], action: none, also: [greed]}}";
-  double loss = 0;
-  for (int seed = 1; seed <= kSeedsOfAMarginalTest && loss < 0.02; ++seed)
-    loss = loss_at_a_beside({"b", "c", "d"}, 5, 100, kJunk, seed);
-  known_bug("false-victims", [&] { EXPECT_LT(loss, 0.02); });
+  EXPECT_THAT(losses_at_a_beside({"b", "c", "d"}, 100, kJunk), testing::Each(testing::Lt(0.02)));
 }
 
 // Five ingresses share the link from hub to z, and acme needs less than a fifth of it.
