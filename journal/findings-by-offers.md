@@ -5,16 +5,17 @@ And a router that returned sent all that it had missed back to the neighbours th
 
 640 routers with fixed prices, 13 convictions, and two sites dark for 6 s. One seed:
 
-| a finding of over 8 accusations is | records while the sites are dark, MB | from the first router's conviction to the last's, s: median; worst |
-|---|---|---|
-| sent on feeds | 233 | 0.72; 0.86 |
-| sent on a third of the feeds, by lot | 181 | 0.86; 1.06 |
-| only offered. **Chosen** | 116 | 1.08; 1.30 |
+| a finding of over 8 accusations is | records while the sites are dark, MB | from the first router's conviction to the last's, s: median; worst | packets refused as barred, percent-seconds |
+|---|---|---|---|
+| sent on feeds. **Kept** | 233 | 0.72; 0.86 | 9.5 |
+| sent on a third of the feeds, by lot | 181 | 0.86; 1.06 | 8.9 |
+| only offered | 116 | 1.08; 1.30 | 15.2 |
 
-**The cost** is that half as much time again, and a neighbour that offers first and does not send can delay a router by one wait, where a feed would have spared it that.
-The victim has left long before, and the first accusation still goes to every neighbour unasked. Harrowgate's findings have six accusations, and travel as before.
+**Offers alone were taken, and taken back.** We had guessed that a slower conviction costs nothing, as the victim has left long before. But the routers near a convict soon refuse everybody's routes through it, and far ingresses go on sending until they hear.
+At 1,600 routers that refused 23 percent-seconds of all packets in place of 11, and ate what [leaving dark sites](dark-sites.md) had gained. Offers could return if the wait before refusing allowed for them.
+[The patch](findings-by-offers.patch) applies to the commit that added it.
 
-A session also remembers what the neighbour's inventory listed and this router lacked, and does not send that once it comes. By itself that cut the records at the return from 199 to 169 MB, and with offers to 144.
+A session also remembers what the neighbour's inventory listed and this router lacked, and does not send that once it comes. That cut the records at the return from 199 to 169 MB.
 
 **Not done.** A router that returns still gets all that it lacks from every neighbour. A prototype held its whole inventory back from all but two, and cut those bytes by 70%. But the inventory also hands back drains and lists the map, and a neighbour may take the session for level before it has come.
 The list of records should travel apart from the rest, and wait only while the neighbours' own lists show that something is missing.

@@ -1,10 +1,9 @@
-// How large findings travel. With f = 20 one has 8 kB, and a router would get it once over each of its links, or five
-// times on feeds (link/feeds.h). So only its key and epoch are sent. Unlike an advertisement it is asked for at once,
-// as epochs agree only if it crosses the mesh in time.
+// How large findings travel. With f = 20 one has 8 kB, and a router would get it once over each of its links. So it is
+// sent on feeds (link/feeds.h), and on other links only its key and epoch. Unlike an advertisement it is asked for at
+// once, as epochs agree only if it crosses the mesh in time.
 //
-// That takes three crossings of each link. So a finding of middling size goes on feeds, and as few of those lead away
-// from the author, also on other links, drawn by lot: of the many neighbours that learn of it together, nearly always
-// one sends it unasked.
+// Feeds alone are slow, as few of them lead away from the author. So a finding of middling size also goes on other
+// links, drawn by lot: of the many neighbours that learn of it together, nearly always one sends it unasked.
 #include "verdict/ledger_sync.h"
 
 namespace tallymesh::verdict {
@@ -16,10 +15,10 @@ constexpr size_t kAccusationsPerLink = 2;  // of a finding, on average, where it
 }  // namespace
 
 LedgerSync::Form LedgerSync::form_for(RouterId neighbor, const Record& record) const {
-  if (record.is_large()) return Form::kOffer;
   const size_t accusations = record.grounds->size();
   if (accusations <= kAccusationsPerLink || links_.feeds().is_fed(neighbor)) return Form::kAbridged;
-  return links_.random().below(accusations) < kAccusationsPerLink ? Form::kAbridged : Form::kOffer;
+  return !record.is_large() && links_.random().below(accusations) < kAccusationsPerLink ? Form::kAbridged
+                                                                                        : Form::kOffer;
 }
 
 void LedgerSync::send_offer(RouterId neighbor, const Record& record) {
