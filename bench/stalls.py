@@ -2,10 +2,12 @@
 """Harrowgate as 640 processes on a host that takes CPU away for a while. Prints what the routers did in each period.
 
 It shows whether a shortage feeds itself: once the host is quiet again, the last rows should look like the first.
+A smaller machine can run a few --sites, or all of it in the simulator, which charges each router for its work.
 """
 import argparse
 import collections
 import contextlib
+import csv
 import json
 import os
 import random
@@ -20,6 +22,7 @@ from typing import Any
 
 import runs
 import yaml
+from cut import cut
 
 STEP_S = 0.02
 PERIOD_S = 10
@@ -51,6 +54,23 @@ def tell(routers: list[int], what: signal.Signals) -> None:
             os.kill(router, what)
 
 
+def pauses_of(routers: int, args: argparse.Namespace) -> Iterator[tuple[float, float, list[int]]]:
+    """For the simulator: when each begins, its length, and the routers that stop."""
+    dice = random.Random(args.seed)
+    chosen = dice.sample(range(routers), round(args.some * routers))
+    for first in range(0, len(chosen) if args.paused else 0, args.together):
+        second = max(args.begin, 0)
+        while (second := second + dice.expovariate(pauses_each_s(args))) < args.end:
+            length = min(dice.uniform(0, args.longest), args.end - second) + STEP_S
+            yield round(second, 3), round(length, 3), chosen[first:first + args.together]
+            second += length
+
+
+def pauses_each_s(args: argparse.Namespace) -> float:
+    """Of a router that is running."""
+    return float(args.paused / (1 - args.paused) / (args.longest / 2))
+
+
 def disturb(lab: "subprocess.Popen[bytes]", log: Path, size: int, args: argparse.Namespace) -> None:
     began: float | None = None
 
@@ -67,7 +87,6 @@ def disturb(lab: "subprocess.Popen[bytes]", log: Path, size: int, args: argparse
     routers = routers_under(lab.pid)
     chosen = dice.sample(routers, round(args.some * len(routers)))
     groups = [chosen[at:at + args.together] for at in range(0, len(chosen), args.together)]
-    pauses_each_s = args.paused / (1 - args.paused) / (args.longest / 2)
     until: dict[int, float] = {}
     confine(lab.pid, cores[:args.cores])
     try:
@@ -76,7 +95,7 @@ def disturb(lab: "subprocess.Popen[bytes]", log: Path, size: int, args: argparse
                 if index in until and time.monotonic() >= until[index]:
                     tell(group, signal.SIGCONT)
                     del until[index]
-                elif index not in until and dice.random() < STEP_S * pauses_each_s:
+                elif index not in until and dice.random() < STEP_S * pauses_each_s(args):
                     tell(group, signal.SIGSTOP)
                     until[index] = time.monotonic() + dice.uniform(0, args.longest)
             time.sleep(STEP_S)
@@ -89,6 +108,26 @@ def rows_of(file: Path) -> Iterator[Any]:
     return map(json.loads, file.read_text().splitlines())
 
 
+def sampled_work(run: Path, info: Any) -> Iterator[tuple[float, dict[str, Any]]]:
+    """What one router did in about a second, with its time."""
+    for router in info["routers"]:
+        before: dict[str, float] = {}
+        for sample in rows_of(run / "routers" / router / "samples.jsonl"):
+            totals = {**sample["totals"].pop("control"), **sample["totals"]}
+            yield sample["t"], {name: value - before.get(name, 0) for name, value in totals.items()}
+            before = totals
+
+
+def simulated_work(run: Path, info: Any) -> Iterator[tuple[float, dict[str, Any]]]:
+    """The same, under the same names. It has no count of segments."""
+    for line in csv.DictReader((run / "costs.csv").read_text().splitlines()):
+        row = {name: float(value) for name, value in line.items() if name != "router"}
+        sizes = {f"{kind}.bytes": row[f"{kind}_bytes"] for kind in ("advertisement", "record", "exchange", "inventory")}
+        yield info["started_at"] + row["second"], {
+            **sizes, "cpu_s": row["cpu_ms"] / 1000, "packets_forwarded": row["forwarded"],
+            "signature_checks": row["checks"], "control_bytes": row["control_bytes"]}
+
+
 def periods_of(run: Path) -> dict[int, collections.Counter[str]]:
     """Sums over all routers, by the period's first second."""
     info = json.loads((run / "run.json").read_text())
@@ -97,13 +136,9 @@ def periods_of(run: Path) -> dict[int, collections.Counter[str]]:
     def period(t: float) -> collections.Counter[str]:
         return periods[int((t - info["started_at"]) // PERIOD_S * PERIOD_S)]
 
+    for t, counts in (simulated_work if (run / "costs.csv").exists() else sampled_work)(run, info):
+        period(t).update(counts)
     for router in info["routers"]:
-        before: dict[str, float] = {}
-        for sample in rows_of(run / "routers" / router / "samples.jsonl"):
-            totals = {**sample["totals"].pop("control"), **sample["totals"]}
-            for name, value in totals.items():
-                period(sample["t"])[name] += value - before.get(name, 0)
-            before = totals
         for event in rows_of(run / "routers" / router / "events.jsonl"):
             period(event["t"])[event["event"]] += 1
             if event["event"] in ("link_down", "link_blocked", "alarm", "excluded"):
@@ -114,22 +149,42 @@ def periods_of(run: Path) -> dict[int, collections.Counter[str]]:
 
 def show(run: Path) -> None:
     periods = periods_of(run)
-    print("For each second, in the whole mesh. Control is in MB, and segments are those held, in thousands.")
-    print("from cores Mhops segments checks links_down traces moves seals control")
+    print("For each second, in the whole mesh. Control is in kB, and segments are those held, in thousands.")
+    print("from cores khops segments checks links_down traces moves seals control")
     segments = 0
     for first, sums in periods.items():
         rate = {name: total / PERIOD_S for name, total in sums.items()}
         segments += sums["segments"]
         kinds = {name.split(".")[-2]: size for name, size in rate.items() if name.endswith(".bytes")}
         kinds.pop("chunks", None)  # they carry the messages
-        largest = ", ".join(f"{kind[:6]} {size / 1e6:.0f}" for kind, size in collections.Counter(kinds).most_common(3))
+        largest = ", ".join(f"{kind[:6]} {size / 1e3:.0f}" for kind, size in collections.Counter(kinds).most_common(3))
         counts = (f"{rate.get(name, 0):.0f}" for name in ("signature_checks", "link_down", "traced", "moved", "epoch"))
-        print(first, f"{rate['cpu_s']:.0f} {rate['packets_forwarded'] / 1e6:.1f}", segments // 1000, *counts,
-              f"{rate['control_bytes'] / 1e6:.0f}: {largest}")
+        print(first, f"{rate['cpu_s']:.2f} {rate['packets_forwarded'] / 1e3:.0f}", segments // 1000, *counts,
+              f"{rate['control_bytes'] / 1e3:.0f}: {largest}")
     print("\nThe commonest events, in each period")
     whole = sum(periods.values(), collections.Counter[str]())
     for name in [name for name, _ in whole.most_common() if ": " in name][:10]:
         print(name, *(sums[name] for sums in periods.values()))
+
+
+def scenario_of(args: argparse.Namespace) -> tuple[dict[str, Any], int]:
+    """And how many routers it has."""
+    scenario = runs.example(args.scenario) | {"seed": args.seed, "duration_s": args.duration}
+    topology = yaml.load(Path(scenario["topology"]).read_text(), yaml.CSafeLoader)
+    if args.sites:
+        cut(scenario, args.sites)
+        topology = scenario["topology"]
+    names = [router["name"] for router in topology["routers"]]
+    if args.pps:
+        scenario["traffic"]["pps_per_router"] = args.pps
+    if args.wide:
+        del scenario["network"]["congestion_loss"]
+    if args.simulate:
+        scenario["network"] |= {"cores_per_router": args.simulate, "batch_ms": 20}
+        scenario["protocol"]["dead_time_ms"] = 800
+        scenario["events"] += [{"at_s": at, "for_s": length, "pause": [names[one] for one in group]}
+                               for at, length, group in pauses_of(len(names), args)]
+    return scenario, len(names)
 
 
 def main() -> None:
@@ -145,17 +200,22 @@ def main() -> None:
     parser.add_argument("--longest", type=float, default=0.6, help="pause, in seconds")
     parser.add_argument("--together", type=int, default=1, help="routers stop at once, as those of one virtual core do")
     parser.add_argument("--some", type=float, default=1, help="the share of the routers that are ever stopped")
+    parser.add_argument("--sites", type=int, help="only so many of them")
+    parser.add_argument("--pps", type=int, help="for each router, in place of the scenario's")
+    parser.add_argument("--wide", action="store_true", help="no link has a capacity: at a low rate, control would fill them")
+    parser.add_argument("--simulate", type=float, metavar="CORES", help="run in the simulator, with so many for each router")
     parser.add_argument("--keep", type=Path, help="a new folder for the run's records")
     args = parser.parse_args()
     if not (0 <= args.paused < 1 and 0 <= args.some <= 1 and args.longest > 0 and args.together > 0):
         parser.error("--paused and --some are shares, and --longest and --together are above 0")
-    scenario = runs.example(args.scenario) | {"seed": args.seed, "duration_s": args.duration}
-    size = len(yaml.safe_load(Path(scenario["topology"]).read_text())["routers"])
+    scenario, routers = scenario_of(args)
     with tempfile.TemporaryDirectory() as temporary:
         file, log, run = Path(temporary, "scenario.yaml"), Path(temporary, "log"), args.keep or Path(temporary, "run")
         file.write_text(yaml.safe_dump(scenario))
-        with log.open("w") as out, subprocess.Popen([runs.TALLY, "lab", "run", file, "--out", run], stdout=out) as lab:
-            disturb(lab, log, size, args)
+        command = ["sim", "run", "--costs", "--threads", str(len(os.sched_getaffinity(0)))] if args.simulate else ["lab", "run"]
+        with log.open("w") as out, subprocess.Popen([runs.TALLY, *command, file, "--out", run], stdout=out) as lab:
+            if not args.simulate:
+                disturb(lab, log, routers, args)
         if lab.returncode > 1:
             raise SystemExit(log.read_text())
         show(run)
