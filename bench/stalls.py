@@ -9,6 +9,7 @@ import collections
 import contextlib
 import csv
 import json
+import math
 import os
 import random
 import re
@@ -16,7 +17,7 @@ import signal
 import subprocess
 import tempfile
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
 
@@ -167,6 +168,28 @@ def show(run: Path) -> None:
         print(name, *(sums[name] for sums in periods.values()))
 
 
+def show_times(run: Path, end: float) -> None:
+    """Of the last correct router. check-run passes over those that were paused, which here are all."""
+    info = json.loads((run / "run.json").read_text())
+    correct = set(info["routers"]) - set(info["compromised"])
+    logs = [list(rows_of(run / "routers" / router / "events.jsonl")) for router in correct]
+
+    def last_to(event: str, counts: Callable[[Any], bool], time: str = "t") -> float:
+        return float(max(min((e[time] for e in log if e["event"] == event and counts(e)), default=math.inf) for log in logs))
+
+    def reached(verdicts: list[str], group: set[str]) -> float:
+        return last_to("excluded", lambda e: e["verdict"] in verdicts and bool(group & set(e["routers"])))
+
+    print("\nSeconds from each attack's first harm until it ended, was excluded and was named")
+    for group in (set(fault["routers"]) for fault in rows_of(run / "faults.jsonl") if fault["kind"] == "attack"):
+        harm = [row["t"] for row in rows_of(run / "harm.jsonl") if row["router"] in group and row["packets"]]
+        times = (max(harm), reached(runs.VERDICTS[2:], group), reached(["convicted"], group)) if harm else ()
+        print(*sorted(group), *(runs.seconds(one - min(harm)) for one in times))
+    ended = info["started_at"] + end
+    sealed = last_to("epoch", lambda e: e["epoch"] >= ended, "epoch")
+    print("Seconds from the shortage's end to the first epoch that the last router sealed:", runs.seconds(sealed - ended))
+
+
 def scenario_of(args: argparse.Namespace) -> tuple[dict[str, Any], int]:
     """And how many routers it has."""
     scenario = runs.example(args.scenario) | {"seed": args.seed, "duration_s": args.duration}
@@ -219,8 +242,9 @@ def main() -> None:
         if lab.returncode > 1:
             raise SystemExit(log.read_text())
         show(run)
+        show_times(run, args.end)
         outcome = runs.read_outcome(file, run, lab.returncode)
-    shown = "wrongly_blamed honest_lossy honest_unstable routers_not_sealing excluded_s named_s total_loss".split()
+    shown = "wrongly_blamed honest_lossy honest_unstable routers_not_sealing total_loss".split()
     print(*(f"{name}={outcome[name]:.3g}" for name in shown))
 
 
