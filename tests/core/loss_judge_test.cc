@@ -162,6 +162,15 @@ TEST_F(ALossJudge, PassesOverLossInAShortageWhileEitherEndStoodStill) {
   }
 }
 
+TEST_F(ALossJudge, PassesOverSilenceInAShortageOnlyWhileItStoodStill) {
+  const auto hear_nothing = [&](bool stood_still) {
+    return offences_in(next({.shortage = {.touched_span = true, .stood_still = stood_still}}).on_silence());
+  };
+  for (int span = 1; span < limits::kSteadySpans; ++span) EXPECT_EQ(hear_nothing(false), none_);
+  for (int span = 0; span < 20; ++span) EXPECT_EQ(hear_nothing(true), none_);
+  EXPECT_EQ(hear_nothing(false), Offences{Offence::kSteadyLoss});
+}
+
 TEST_F(ALossJudge, ThatIsNotShortOfCpuForgivesNothingOnTheFarEndsWordThatItStoodStill) {
   EXPECT_EQ(judge_alone({.lost = 1, .stood_still = {false, true}}), strike_);
   EXPECT_EQ(judge_alone({.lost = 200, .stood_still = {false, true}}), heavy_);

@@ -162,6 +162,17 @@ TEST(ADropperAmidAShortage, IsExcludedWithinAMinuteThoughItCallsItselfCongestedO
   EXPECT_THAT(verdicts, testing::Contains("lossy:a:m:z"));
 }
 
+TEST(ADropperAmidAShortage, IsExcludedWithinAMinuteThoughItWithholdsSummaries) {
+  Mesh mesh{.events = "{at_s: 8, attack: {routers: [m], action: drop, rate: 0.02, cover: silence}},", .duration_s = 90};
+  mesh.join_laggards_to("a");
+  mesh.lag("l0, l1, l2");
+  const Records records = mesh.play();
+  const auto& events = records.events.at("a");
+  const auto verdict = std::ranges::find(events, "excluded", [](const auto& row) { return row.event.event(); });
+  ASSERT_NE(verdict, events.end());
+  EXPECT_LE(verdict->t - records.run.started_at, 68);
+}
+
 TEST(ADropperAmidAShortage, IsExcludedWithinAMinuteThoughItLagsItself) {
   Mesh mesh{.events = kDropper, .duration_s = 68};
   mesh.join_laggards_to("a");

@@ -25,6 +25,7 @@ struct Pleas {
 struct Shortage {
   bool touched_span = false;    // there has been one since the span's first packets
   bool stalls_segment = false;  // there is one now, and the segment's second router is among those that stall
+  bool stood_still = false;     // the judge did, while the span's packets were on their way
 };
 
 struct Judgement {
