@@ -167,6 +167,18 @@ TEST(WhileCpuIsScarce, ALinkThatIsALittleOverloadedIsStillRelieved) {
   EXPECT_EQ(mesh.run(5s), 0);
 }
 
+TEST(AmidStalls, AnIngressMovesOneBucketInTwoSecondsAndStillRelievesALink) {
+  for (const bool is_amid_stalls : {false, true}) {
+    FluidMesh mesh = many_ways(100, 100, 1);
+    mesh.is_amid_stalls = is_amid_stalls;
+    mesh.offer(0, kFirstEgress, 180);
+    mesh.run(6s);
+    EXPECT_EQ(mesh.moves <= 3, is_amid_stalls) << mesh.moves;
+    mesh.run(90s);
+    EXPECT_LT(mesh.run(5s), 0.06);
+  }
+}
+
 TEST(AnIngressThatLags, SpreadsAFlowWithinTwoSecondsOfLosingItsRoute) {
   FluidMesh mesh = many_ways(100, 50, 1);
   mesh.lags = true;

@@ -49,6 +49,22 @@ TEST_F(AnOverloadState, RemembersWhenItStoodStillForWantOfCpu) {
   EXPECT_FALSE(overload_.stood_still(began + 3100ms, clock_.now()));
 }
 
+TEST_F(AnOverloadState, HeedsStallsOnlyWhileMoreThanFNeighboursSeeAShortage) {
+  constexpr size_t kF = 2;
+  overload_.on_late_answer(2s);
+  for (int witness = 0; witness <= int{kF}; ++witness) {
+    EXPECT_EQ(overload_.longest_stall(), 0s);
+    EXPECT_FALSE(overload_.is_amid_stalls());
+    overload_.on_witness(wire::router_id(witness), kF);
+  }
+  EXPECT_EQ(overload_.longest_stall(), 2s);
+  EXPECT_TRUE(overload_.is_amid_stalls());
+  for (int poll = 0; poll < 300; ++poll) poll_after(20ms);
+  EXPECT_FALSE(overload_.is_amid_stalls());
+  for (int poll = 0; poll < 300; ++poll) poll_after(20ms);
+  EXPECT_EQ(overload_.longest_stall(), 0s);
+}
+
 TEST_F(AnOverloadState, ShedsNothingForTwoPauses) {
   poll_after(10s);
   poll_after(10s);

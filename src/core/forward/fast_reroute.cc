@@ -69,6 +69,7 @@ void FastReroute::on_notice(const wire::Notice& notice) {
   }
   if (!own) own = &all.emplace_back(Reroute{route, Budget(kReroutedShare / seconds(hold_), kReroutesInHand)});
   if (now < own->until) return;
+  if (now >= own->stranded_until + hold_ / 2 || own->hop != hop) own->silent_since = now;
   if (now >= own->stranded_until) {
     const Duration waited = wire::between(notice.stranded, wire::stamp_time(clock_.packet_time()));
     const Duration flight = tallies_.flight_time(route);
@@ -80,7 +81,7 @@ void FastReroute::on_notice(const wire::Notice& notice) {
   }
   own->stranded_until = now + hold_;
   own->hop = hop;
-  if (!own->ration.take(now)) return;
+  if (!is_failure_put_off(*own) && !own->ration.take(now)) return;
   begin(*own);
   for (Reroute& other : all) {
     if (other.backup != route) continue;
@@ -94,6 +95,11 @@ void FastReroute::on_notice(const wire::Notice& notice) {
   handover_.repeat();
 }
 
+// Amid stalls a link outlasts the hold, and stalls may have used up the ration. A crash must not cost more for that.
+bool FastReroute::is_failure_put_off(const Reroute& reroute) const {
+  return links_.overload().longest_stall() > links_.dead_time() && clock_.now() >= reroute.silent_since + hold_;
+}
+
 void FastReroute::begin(Reroute& reroute) {
   set_backup(reroute, {});
   const Instant until = clock_.now() + hold_;
@@ -103,6 +109,7 @@ void FastReroute::begin(Reroute& reroute) {
              .until = until,
              .stranded_until = until,
              .stranded_since = reroute.stranded_since,
+             .silent_since = reroute.silent_since,
              .has_stranded = recent_.has_all_since(reroute.stranded_since)};
   busy_until_ = until + hold_;  // for the way back
   if (std::exchange(silent_until_[reroute.hop], until) > clock_.now()) return;
@@ -113,6 +120,7 @@ void FastReroute::begin(Reroute& reroute) {
 void FastReroute::end(Reroute& reroute) {
   reroute.until = std::min(reroute.until, clock_.now());
   reroute.stranded_until = reroute.until;
+  reroute.silent_since = clock_.now();
   set_backup(reroute, {});
 }
 

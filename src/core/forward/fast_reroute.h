@@ -42,6 +42,7 @@ class FastReroute {
     Instant until{};
     Instant stranded_until{};              // as `until`, but also if the notice was beyond the ration
     Instant stranded_since{};              // what was sent from then on may not have reached the egress
+    Instant silent_since{};                // by notices that have followed each other, and were not taken back
     bool has_stranded = false;             // all those were still kept when the notice came
     std::bitset<UINT8_MAX + 1> buckets{};  // that have taken the backup
     Route backup{};
@@ -52,6 +53,7 @@ class FastReroute {
     bool covers(const Route& chosen, tally::BucketId bucket, const std::set<RouterId>& dark) const;
   };
 
+  bool is_failure_put_off(const Reroute& reroute) const;
   void begin(Reroute& reroute);
   void end(Reroute& reroute);
   void forget_old();

@@ -40,7 +40,9 @@ void Handshake::poll() {
   const Instant now = context_.clock.now();
   if (now < next_greeting_ || (last_ && (!is_initiator() || now - last_->completed < limits::kRekeyAfter))) return;
   // A burst of loss takes a number of datagrams, however far apart they are, so sparse greetings would draw it out.
-  const Duration longest = peer_ ? 2 * limits::kGreetingPause : 10 * limits::kGreetingPause;
+  // But a neighbour that stalls must read and answer every one.
+  const Duration longest = std::max(peer_ ? 2 * limits::kGreetingPause : 10 * limits::kGreetingPause,
+                                    std::min(context_.overload.longest_stall() / 2, limits::kLagMemory));
   pause_ = std::clamp(pause_ * 3 / 2, limits::kGreetingPause, longest);
   next_greeting_ = now + pause_;
   greet({cookie_, 0});

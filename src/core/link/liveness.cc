@@ -41,8 +41,14 @@ void Liveness::on_pause(Duration pause) {
   if (probed_since_) *probed_since_ += pause;
 }
 
+void Liveness::set_patience(Duration patience, Duration stall) {
+  patience_ = patience;
+  longest_ = std::clamp(limits::kMostDeadTimes * stall, limits::kMostDeadTimes * configured_,
+                        std::min(limits::kMostDeadTimesAmidStalls * configured_, limits::kLongestPatience));
+}
+
 Duration Liveness::dead_time(Instant now) const {
-  return std::min(configured_ + std::max(2 * slowness_.at(now), patience_), limits::kMostDeadTimes * configured_);
+  return std::min(configured_ + std::max(2 * slowness_.at(now), patience_), longest_);
 }
 
 // However late this router was in asking, the neighbour has half of the dead time to answer.
@@ -68,8 +74,10 @@ int Liveness::probes_due(Instant now, Duration round_trip) {
     probed_since_ = last_probe_ = now;
     return 1;
   }
+  // A neighbour that only stalls will have to answer each.
+  const bool is_amid_stalls = longest_ > limits::kMostDeadTimes * configured_;
   const Duration left = deadline(now, round_trip) - round_trip - now;
-  const int64_t probes = (now - last_probe_) / std::max(left / 16, limits::kProbeSpacing);
+  const int64_t probes = (now - last_probe_) / std::max(left / (is_amid_stalls ? 2 : 16), limits::kProbeSpacing);
   if (probes > 0) last_probe_ = now;
   return static_cast<int>(std::min(probes, limits::kProbeBurst));
 }

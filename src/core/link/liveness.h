@@ -3,6 +3,9 @@
 //
 // Two ideas are Lifeguard's. Time in which this router did not run is not held against the neighbour, and a neighbour
 // that has lately been slow to answer gets longer. Both go by what this router saw, never by anybody's word.
+//
+// Where routers stall all around, each link that fails is work for all of them, and makes the stalls longer. So there
+// the dead time follows the stalls, and traffic leaves a dead neighbour by link/silence.h. See journal/collapse.md.
 #pragma once
 
 #include "base/limits.h"
@@ -43,8 +46,9 @@ class Liveness {
   // Returns how late the answer was, if one was demanded.
   Duration on_heard(Instant now, Duration round_trip);
   void on_pause(Duration pause);
-  // The neighbour is known to be busy, and gets that much longer before it has shown itself slow.
-  void set_patience(Duration patience) { patience_ = patience; }
+  // The neighbour is known to be busy, and gets that much longer before it has shown itself slow. `stall` is
+  // Overload::longest_stall().
+  void set_patience(Duration patience, Duration stall = 0s);
 
   // Of an idle link. A long dead time needs fewer hellos, but a neighbour with the usual one must not have to probe.
   Duration hello_period() const {
@@ -67,6 +71,7 @@ class Liveness {
   Duration configured_;
   Slowness& slowness_;
   Duration patience_{};
+  Duration longest_ = limits::kMostDeadTimes * configured_;
   Instant heard_;
   Instant grace_until_ = heard_ + limits::kOpeningGrace;
   Instant silent_until_ = Instant::never();

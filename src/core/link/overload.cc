@@ -13,7 +13,7 @@ constexpr int kPatienceFactor = 4;            // the next wait may be so much lo
 }  // namespace
 
 void Overload::on_poll(uint64_t packets_offered, bool shares_core) {
-  if (is_input_stale()) paused_at_ = clock_.now();
+  if (is_input_stale()) paused_at_ = clock_.now(), on_stall(input_wait());
   if (input_wait() > limits::kLate && has(kLagging | kShortage)) note_standstill();
   const Duration lag = std::min(clock_.now() - std::exchange(polled_, clock_.now()), limits::kLongestLag);
   turns_.add(clock_.now(), lag);
@@ -71,7 +71,13 @@ bool Overload::has_stalled(RouterId neighbor) const {
 
 // One of them is correct. It is not passed on, so the word goes no further than one link, and cannot keep itself up.
 void Overload::on_witness(RouterId neighbor, size_t f) {
-  if (count_in(witnesses_, neighbor) > std::max<size_t>(f, 1)) shortage_at_ = saw_stalls_at_ = clock_.now();
+  if (count_in(witnesses_, neighbor) > std::max<size_t>(f, 1)) shortage_at_ = saw_stalls_at_ = told_at_ = clock_.now();
+}
+
+void Overload::on_stall(Duration length) {
+  if (length <= limits::kStalledAnswer) return;
+  stalls_.add(clock_.now(), length);
+  stalled_at_ = clock_.now();
 }
 
 void Overload::on_news(size_t routers) {

@@ -45,7 +45,9 @@ class Overload {
   // A new record or advertisement, which all those routers must check.
   void on_news(size_t routers);
   // A neighbour has answered a probe so late.
-  void on_late_answer(Duration wait) { answers_.add(clock_.now(), wait); }
+  void on_late_answer(Duration wait) { answers_.add(clock_.now(), wait), on_stall(wait); }
+  // Of this router or a neighbour, once it has ended. Until then it could be a crash.
+  void on_stall(Duration length);
   // It has answered late, or says that it is behind.
   void on_stalled_neighbor(RouterId neighbor, size_t f);
   // That neighbour is_witness().
@@ -72,6 +74,11 @@ class Overload {
   // news slows nothing where there is CPU to spare. At any sign of a shortage there is no limit, as waits then grow by
   // leaps.
   Duration patience() const { return has(kLagging | kShortage) ? kEndless : patience_; }
+  // Of late, its own or a neighbour's. 0 unless more than f neighbours see a shortage too: faulty routers cannot bring
+  // that about, and the routers that judge this one's links then probably know of it.
+  Duration longest_stall() const { return is_shortage_wide() ? stalls_.at(clock_.now()) : 0s; }
+  // Likewise, and there has just been one that no queue explains. Then delay and loss on a route say little of it.
+  bool is_amid_stalls() const { return is_shortage_wide() && stalled_at_ >= clock_.now() - limits::kStallMemory; }
   // From one poll to the next.
   const UsualSlowness& turns() const { return usual_turns_; }
   // What is read now may have waited in the socket.
@@ -90,6 +97,7 @@ class Overload {
 
   using Neighbors = std::map<RouterId, Instant>;
 
+  bool is_shortage_wide() const { return told_at_ >= polled_ - limits::kSlownessHalfLife; }
   void note_standstill();
   size_t count_in(Neighbors& recent, RouterId neighbor) const;
 
@@ -106,6 +114,7 @@ class Overload {
   Slowness turns_;
   UsualSlowness usual_turns_;
   Slowness answers_;
+  Slowness stalls_;
   Duration patience_{};
   double ease_ = limits::kLagInHand;      // it lags while this is under 1,
   double admitted_ = limits::kLagInHand;  // and sheds while this is
@@ -113,6 +122,8 @@ class Overload {
   Neighbors stalled_;
   Neighbors witnesses_;
   Instant witnessed_at_ = Instant::never();
+  Instant told_at_ = Instant::never();
+  Instant stalled_at_ = Instant::never();
   Instant saw_stalls_at_ = Instant::never();
   Budget news_{limits::kStormWork, limits::kStormWork};
 };

@@ -131,7 +131,9 @@ void Outbox::repair(Instant now, const Transmit& transmit, int most) {
     transmit(number, lost.parcel);
   };
   for (const uint64_t number : missing_) tend(number);
-  for (uint64_t number = receipted_, waiting = 0; number < next() && waiting < limits::kBlindRepairs; ++number) {
+  // Its receipts are all overdue, so each datagram would have its turn at being the oldest. The last shows it any gap.
+  const uint64_t first = is_peer_late_ && next() > receipted_ && !flight(next() - 1).settled ? next() - 1 : receipted_;
+  for (uint64_t number = first, waiting = 0; number < next() && waiting < limits::kBlindRepairs; ++number) {
     if (flight(number).settled) continue;
     tend(number);
     ++waiting;
@@ -141,6 +143,8 @@ void Outbox::repair(Instant now, const Transmit& transmit, int most) {
 // Twice by the round trip, then in quick succession: losses come in bursts, which only many tries outlast. But never
 // while the last try may still wait in a queue on the way: that queue's overflow may be the loss.
 Duration Outbox::patience(const Flight& flight, bool reported_missing) const {
+  if (flight.tries > 1 && is_peer_late_ && !reported_missing)
+    return std::min(flight.last_sent - flight.first_sent, limits::kLagMemory);
   if (flight.tries > 2 && !is_sparing_)
     return std::max<Duration>({round_trip_ / 8, 5ms, round_trip_ - least_round_trip_});
   const Duration usual = round_trip_ + (is_sparing_ ? 6 : 3) * variation_ + spread_ + 5ms;

@@ -44,6 +44,9 @@ class Outbox {
   void repair(Instant now, const Transmit& transmit, int most = limits::kMostRepairsAtOnce);
   // On a full wire a needless repair takes the room of a packet, and looks like loss.
   void set_sparing(bool is_sparing) { is_sparing_ = is_sparing; }
+  // To a neighbour that is short of CPU, each needless repair is more work. So the wait doubles, unless it reports a
+  // gap.
+  void set_peer_late(bool is_late) { is_peer_late_ = is_late; }
 
   // Of a number that is being repaired.
   bool is_reported_missing(uint64_t number) const { return number < receipted_; }
@@ -110,6 +113,7 @@ class Outbox {
   size_t bytes_ = 0;
   bool measured_ = false;
   bool is_sparing_ = false;
+  bool is_peer_late_ = false;
   uint8_t too_early_ = 0;  // receipts in a row for datagrams that were repaired before they could have come
   Duration longest_sample_ = limits::kLate;
   Duration round_trip_ = 100ms;

@@ -35,7 +35,7 @@ void Router::Parts::on_link_up(RouterId neighbor) {
 }
 
 void Router::Parts::on_link_down(RouterId neighbor, std::string_view why) {
-  flooding.readvertise(routing::Flooding::News::kBad);
+  flooding.readvertise(routing::Flooding::News::kLostLink);
   journal.link("link_down", neighbor, why);
   if (auditor.drains.excuses_failure(neighbor)) return;
   // What it closes for its own clock, disk or certificate is no fault of the link. Nor is the step of a neighbour

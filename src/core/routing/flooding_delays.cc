@@ -20,6 +20,13 @@ void Flooding::watch_delays() {
   if (clock_.now() > as_advertised_at_ + limits::kDelta * 1s) readvertise(News::kGood);
 }
 
+// Stalls that outlast the dead time fail links and bring them back without end. News that came more often than they do
+// would be stale when it was read, and to check it would make them longer.
+Duration Flooding::spacing_amid_stalls() const {
+  const Duration stall = links_.overload().longest_stall();
+  return stall > links_.dead_time() ? std::min(2 * stall, limits::kLongestPatience) : 0s;
+}
+
 void Flooding::add_backlogs(pb::Advertisement& says) const {
   constexpr size_t kLargestBacklog = 10;  // bytes
   for (const Backlog& one : backlogs_) {
