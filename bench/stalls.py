@@ -175,7 +175,8 @@ def show_times(run: Path, end: float) -> None:
     logs = [list(rows_of(run / "routers" / router / "events.jsonl")) for router in correct]
 
     def last_to(event: str, counts: Callable[[Any], bool], time: str = "t") -> float:
-        return float(max(min((e[time] for e in log if e["event"] == event and counts(e)), default=math.inf) for log in logs))
+        firsts = (min((e[time] for e in log if e["event"] == event and counts(e)), default=math.inf) for log in logs)
+        return float(max(firsts))
 
     def reached(verdicts: list[str], group: set[str]) -> float:
         return last_to("excluded", lambda e: e["verdict"] in verdicts and bool(group & set(e["routers"])))
@@ -187,7 +188,7 @@ def show_times(run: Path, end: float) -> None:
         print(*sorted(group), *(runs.seconds(one - min(harm)) for one in times))
     ended = info["started_at"] + end
     sealed = last_to("epoch", lambda e: e["epoch"] >= ended, "epoch")
-    print("Seconds from the shortage's end to the first epoch that the last router sealed:", runs.seconds(sealed - ended))
+    print("Seconds from the shortage's end to the last router's first sealed epoch:", runs.seconds(sealed - ended))
 
 
 def scenario_of(args: argparse.Namespace) -> tuple[dict[str, Any], int]:
@@ -225,8 +226,8 @@ def main() -> None:
     parser.add_argument("--some", type=float, default=1, help="the share of the routers that are ever stopped")
     parser.add_argument("--sites", type=int, help="only so many of them")
     parser.add_argument("--pps", type=int, help="for each router, in place of the scenario's")
-    parser.add_argument("--wide", action="store_true", help="no link has a capacity: at a low rate, control would fill them")
-    parser.add_argument("--simulate", type=float, metavar="CORES", help="run in the simulator, with so many for each router")
+    parser.add_argument("--wide", action="store_true", help="no capacities: at a low rate, control would fill them")
+    parser.add_argument("--simulate", type=float, metavar="CORES", help="in the simulator, with so many a router")
     parser.add_argument("--keep", type=Path, help="a new folder for the run's records")
     args = parser.parse_args()
     if not (0 <= args.paused < 1 and 0 <= args.some <= 1 and args.longest > 0 and args.together > 0):
@@ -235,7 +236,8 @@ def main() -> None:
     with tempfile.TemporaryDirectory() as temporary:
         file, log, run = Path(temporary, "scenario.yaml"), Path(temporary, "log"), args.keep or Path(temporary, "run")
         file.write_text(yaml.safe_dump(scenario))
-        command = ["sim", "run", "--costs", "--threads", str(len(os.sched_getaffinity(0)))] if args.simulate else ["lab", "run"]
+        threads = str(len(os.sched_getaffinity(0)))
+        command = ["sim", "run", "--costs", "--threads", threads] if args.simulate else ["lab", "run"]
         with log.open("w") as out, subprocess.Popen([runs.TALLY, *command, file, "--out", run], stdout=out) as lab:
             if not args.simulate:
                 disturb(lab, log, routers, args)
