@@ -75,6 +75,7 @@ class Daemon::Loop final : private Host {
   void forward();
   void relay();
   void relay_when_late();
+  void send_after(Departures* departures, absl::FunctionRef<void()> work);
   void report_sealed();
   void flush();
   void date_events();
@@ -152,6 +153,8 @@ class Daemon::Loop final : private Host {
   UdpSocket::Arrivals arrivals_{socket_};
   std::vector<Bytes> for_router_;
   std::vector<link::SealedTrain> sealed_;  // and not yet reported to the router
+  bool flushes_first_ = false;             // see send_after()
+  std::vector<Bytes> train_parts_;
   std::optional<UnderlayWatch> underlay_;
   std::optional<Tun> tun_;
   Buffer tun_memory_;

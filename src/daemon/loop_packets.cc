@@ -30,8 +30,7 @@ Instant Daemon::Loop::turn() {
   edge_drops_.tell_ingresses([&](RouterId ingress, uint32_t packets) { router_->on_undelivered(ingress, packets); });
   if (guard_) router_->on_spoofed(guard_->take_spoofed());
   wrapper_.before_poll(daemon_);
-  router_->poll(now_);
-  report_sealed();
+  send_after(departures_ ? &*departures_ : nullptr, [this] { router_->poll(now_); });
   const Instant wanted = wrapper_.after_poll(daemon_);
   flush();
   if (underlay_)
@@ -145,16 +144,12 @@ size_t Daemon::Loop::sift(std::span<const UdpSocket::Datagram> received) {
 }
 
 void Daemon::Loop::forward() {
-  router_->forward();
-  report_sealed();
-  socket_.flush(departures_ ? &*departures_ : nullptr);
+  send_after(departures_ ? &*departures_ : nullptr, [this] { router_->forward(); });
 }
 
 void Daemon::Loop::relay() {
   if (const uint64_t ticket = store_->stored_ticket(); ticket > stored_ticket_) router_->on_stored(now_, ticket);
-  router_->relay(now_);
-  report_sealed();
-  socket_.flush();
+  send_after(nullptr, [this] { router_->relay(now_); });
 }
 
 // If a router is late for want of a shared core, the rest of its turn may take a second. So a record that has just come
@@ -166,6 +161,16 @@ void Daemon::Loop::relay_when_late() {
   const bool has_stored = store_->await_records(kLongestDiskWait);
   disk_waits_.spend(seconds(std::min(read_clock() - began, kLongestDiskWait)));
   if (has_stored) relay();
+}
+
+// A train's content is lent until the router has its seal, and no longer than until the next poll. Here the kernel has
+// read it before either, so it needs no copy. A crew must report a seal before its train leaves.
+void Daemon::Loop::send_after(Departures* departures, absl::FunctionRef<void()> work) {
+  flushes_first_ = true;
+  work();
+  flushes_first_ = false;
+  socket_.flush(departures);
+  report_sealed();
 }
 
 void Daemon::Loop::report_sealed() {
@@ -247,8 +252,10 @@ void Daemon::Loop::send_unsealed(const link::UnsealedTrain& train) {
     return in_router_->outgoing.push_back({*to, {}, std::move(copy)});
   }
   const auto room = socket_.room_for_train(train.size());
-  sealed_.push_back(train.write(room));
-  socket_.send_train(*to, room, train.piece_size());
+  const bool is_copied = !flushes_first_ || !socket_.takes_trains(*to);
+  sealed_.push_back(train.write(room, is_copied ? nullptr : &train_parts_));
+  is_copied ? socket_.send_train(*to, room, train.piece_size())
+            : socket_.send_train(*to, train_parts_, train.piece_size());
 }
 
 void Daemon::Loop::deliver_guarded(Bytes packet, RouterId ingress, absl::FunctionRef<bool()> has_anothers_source) {

@@ -24,6 +24,9 @@ constexpr size_t kTrainsAtOnce = 8;
 constexpr size_t kTrainsBytesAtOnce = 192 << 10;
 constexpr size_t kQueuedBytes = kLargestPayload + (32 << 10);
 
+// Each datagram's content, and what lies before and after each.
+constexpr size_t kMostPartsOfTrain = 2 * wire::kTrainDatagrams + 1;
+
 // For the ledger, the operator and the metrics.
 constexpr int kSpareDescriptors = 256;
 
@@ -112,7 +115,9 @@ UdpSocket::UdpSocket(const Endpoint& listen, size_t datagram_bytes, bool offload
       sends_trains_(offloads && set_option(socket_, SOL_UDP, UDP_SEGMENT, 0)),
       receives_trains_(offloads && set_option(socket_, SOL_UDP, UDP_GRO, 1)),
       received_at_once_(receives_trains_ ? kTrainsAtOnce : std::clamp<size_t>(kReceivedBytes / slot_bytes_, 2, kBatch)),
-      out_(kQueuedBytes / kBatch + 1) {}
+      out_(kQueuedBytes / kBatch + 1) {
+  parts_.reserve(UdpSocket::kBatch * kMostPartsOfTrain);
+}
 
 Descriptor UdpSocket::open(const Endpoint& listen) const {
   const bool ipv4 = wire::is_ipv4(listen.address);
@@ -316,8 +321,22 @@ void UdpSocket::send_train(const Destination& to, Bytes train, size_t step) {
     train = train.subspan(message.size());
   }
   queued_bytes_ = kept_bytes;
-  if (!is_whole) return;
-  sent_trains_.insert(to);
+  if (is_whole) mark_as_train(step);
+}
+
+void UdpSocket::send_train(const Destination& to, std::span<const Bytes> parts, size_t step) {
+  INVARIANT(queued_ < kBatch && parts.size() <= kMostPartsOfTrain);
+  queue(to, {});
+  for (const Bytes part : parts) parts_.push_back({const_cast<uint8_t*>(part.data()), part.size()});
+  msghdr& message = out_.headers[queued_ - 1].msg_hdr;
+  message.msg_iov = std::span(parts_).last(parts.size()).data();
+  message.msg_iovlen = parts.size();
+  mark_as_train(step);
+}
+
+// The last message queued.
+void UdpSocket::mark_as_train(size_t step) {
+  sent_trains_.insert(train_to_);
   add_control(out_.headers[queued_ - 1].msg_hdr, SOL_UDP, UDP_SEGMENT, static_cast<uint16_t>(step));
 }
 
@@ -326,8 +345,11 @@ void UdpSocket::queue(const Destination& to, Bytes message) {
   source_ports_[queued_] = to.source_port;
   out_.vectors[queued_] = {const_cast<uint8_t*>(message.data()), message.size()};
   out_.addresses[queued_] = address_of(to, ipv4_);
-  out_.headers[queued_++].msg_hdr.msg_controllen = 0;
-  if (!without_trains_.empty()) keep_apart(out_.headers[queued_ - 1].msg_hdr, to);
+  msghdr& header = out_.headers[queued_].msg_hdr;
+  header.msg_iov = &out_.vectors[queued_++];
+  header.msg_iovlen = 1;
+  header.msg_controllen = 0;
+  if (!without_trains_.empty()) keep_apart(header, to);
   train_to_ = to;
   train_step_ = 0;
 }
@@ -368,16 +390,25 @@ void UdpSocket::flush(Departures* departures) {
   }
   if (is_sampled) departures->on_sent();
   queued_ = queued_bytes_ = 0;
+  parts_.clear();
 }
 
 void UdpSocket::send_one_by_one(int sender, msghdr train) {
   const size_t step = find_control<uint16_t>(train, SOL_UDP, UDP_SEGMENT).value();
-  const Bytes all(static_cast<const uint8_t*>(train.msg_iov->iov_base), train.msg_iov->iov_len);
   const Endpoint to = endpoint_of(*static_cast<const SocketAddress*>(train.msg_name));
   train.msg_controllen = 0;
   name_source(train, to);
-  for (size_t at = 0; at < all.size(); at += step) {
-    *train.msg_iov = {const_cast<uint8_t*>(&all[at]), std::min(step, all.size() - at)};
+  std::array<iovec, kMostPartsOfTrain> datagram{};
+  for (std::span rest(std::exchange(train.msg_iov, datagram.data()), train.msg_iovlen); !rest.empty();) {
+    train.msg_iovlen = 0;
+    for (size_t wanted = step; wanted > 0 && !rest.empty();) {
+      iovec& part = rest.front();
+      const size_t taken = std::min(wanted, part.iov_len);
+      datagram[train.msg_iovlen++] = {part.iov_base, taken};
+      part = {static_cast<uint8_t*>(part.iov_base) + taken, part.iov_len - taken};
+      wanted -= taken;
+      if (part.iov_len == 0) rest = rest.subspan(1);
+    }
     if (::sendmsg(sender, &train, 0) < 0) count_refusal();
   }
 }

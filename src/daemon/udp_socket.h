@@ -68,7 +68,7 @@ class UdpSocket {
   // Since the last such question.
   bool has_sent_trains(const Endpoint& to) { return sent_trains_.erase(to) > 0; }
 
-  // One thread may be in these three while another is in the next four.
+  // One thread may be in these three while another is in the next six.
   // Never waits. Valid until `into` is used again. An oversize datagram is cut to one byte more than the limit.
   std::span<const Datagram> receive(Arrivals& into);
   bool was_emptied() const { return was_emptied_; }  // by that call
@@ -80,7 +80,10 @@ class UdpSocket {
   // The same for datagrams end to end, of which all but the last have `step` bytes. They are not copied, and must stay
   // until the next flush.
   void send_train(const Destination& to, Bytes train, size_t step);
-  // Memory that does, for the train that is sent next.
+  // The same for a train whose parts lie apart. Only for a neighbour that takes trains, and after room_for_train().
+  void send_train(const Destination& to, std::span<const Bytes> parts, size_t step);
+  bool takes_trains(const Endpoint& to) const;
+  // Memory that stays, for the train that is sent next.
   std::span<uint8_t> room_for_train(size_t size);
   void flush(Departures* departures = nullptr);
 
@@ -131,7 +134,7 @@ class UdpSocket {
   void open_port(uint8_t source_port);
   void name_source(msghdr& message, const Endpoint& to) const;
   void queue(const Destination& to, Bytes message);
-  bool takes_trains(const Endpoint& to) const;
+  void mark_as_train(size_t step);
   void keep_apart(msghdr& message, const Endpoint& to);
   bool join_train(const Destination& to, size_t size);
   void send_one_by_one(int sender, msghdr train);
@@ -156,6 +159,7 @@ class UdpSocket {
   bool was_emptied_ = true;
   bool is_timed_ = false;
   Batch out_;
+  std::vector<iovec> parts_;  // of the queued trains that have several. It never moves while any is queued
   size_t queued_ = 0;
   size_t queued_bytes_ = 0;
   std::array<uint8_t, kBatch> source_ports_{};           // of the messages

@@ -73,9 +73,18 @@ class End final : link::Listener {
     context.host_seals_trains = who.host_seals_trains;
     return context;
   }
+  static Buffer written_in_parts(const link::UnsealedTrain& train) {
+    Buffer beside(train.size() - train.content.size());
+    std::vector<Bytes> parts;
+    train.write(beside, &parts);
+    Buffer all;
+    for (const Bytes part : parts) append(all, part);
+    return all;
+  }
   void transmit_unsealed(const link::UnsealedTrain& train) override {
     Buffer all(train.size());
     sealed.push_back(train.write(all));
+    EXPECT_EQ(written_in_parts(train), all);
     lent = train.content;
     for (Reader reader(all); !reader.rest().empty();)
       append(sent.emplace_back(), reader.take(std::min(train.piece_size(), reader.rest().size())));

@@ -34,9 +34,8 @@ Seal seal_under(const TagKeys& tags, const crypto::ShortMac& checksums, wire::Co
 TagKeys::TagKeys(const crypto::Secret& secret)
     : hash_(crypto::derive(secret, "link hash")), mac_(crypto::derive(secret, "link tag")) {}
 
-wire::Tag TagKeys::tag(Bytes covered, const ContentHash& content) const {
-  const Bytes footer = covered.subspan(wire::kHeaderSize + content.bytes);
-  return mac({hash_(footer, content.value), content.bytes}, covered.first(wire::kHeaderSize), covered.size());
+wire::Tag TagKeys::tag(Bytes header, const ContentHash& content, Bytes footer) const {
+  return mac({hash_(footer, content.value), content.bytes}, header, header.size() + content.bytes + footer.size());
 }
 
 wire::Tag TagKeys::digest(Bytes pieces) const { return mac(hash(pieces), std::array<uint8_t, wire::kHeaderSize>(), 0); }

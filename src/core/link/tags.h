@@ -16,7 +16,10 @@ class TagKeys {
 
   ContentHash hash(Bytes content) const { return {hash_(content), content.size()}; }
   // `covered` is the datagram up to its tag.
-  wire::Tag tag(Bytes covered, const ContentHash& content) const;
+  wire::Tag tag(Bytes covered, const ContentHash& content) const {
+    return tag(covered.first(wire::kHeaderSize), content, covered.subspan(wire::kHeaderSize + content.bytes));
+  }
+  wire::Tag tag(Bytes header, const ContentHash& content, Bytes footer) const;
   wire::Tag digest(Bytes pieces) const;
   void expect(size_t bytes) const { hash_.expect(bytes); }
   bool is_copy_of(const TagKeys& other) const { return hash_.is_copy_of(other.hash_); }

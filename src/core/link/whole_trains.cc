@@ -46,21 +46,33 @@ std::optional<Bytes> JoinedTrains::find(wire::Datagrams train, const TagKeys& ke
   return std::nullopt;
 }
 
-SealedTrain UnsealedTrain::write(std::span<uint8_t> out) const {
+SealedTrain UnsealedTrain::write(std::span<uint8_t> out, std::vector<Bytes>* parts) const {
   const Seal seal = keys.seal(content, train);
-  for (uint8_t index = 0; index < train.pieces; ++index, out = out.subspan(piece_size())) {
+  uint8_t* at = out.data();
+  const uint8_t* unlisted = at;
+  const auto copy = [&](Bytes bytes) { at = std::copy_n(bytes.data(), bytes.size(), at); };
+  const auto put_content = [&](Bytes bytes) {
+    if (!parts) return copy(bytes);
+    parts->emplace_back(std::exchange(unlisted, at), at);
+    parts->push_back(bytes);
+  };
+  if (parts) parts->clear();
+  for (uint8_t index = 0; index < train.pieces; ++index) {
     wire::Piece piece{number, train.pieces, index};
     piece.bytes = content.subspan(size_t{index} * train.piece_bytes, train.piece_bytes);
     piece.ticket = keys.ticket(piece);
-    std::copy_n(piece.bytes.data(), piece.bytes.size(), &out[wire::kHeaderSize]);
-    wire::finish_piece(out.first(piece_size()), sender_of(ends), piece);
+    uint8_t* const header = std::exchange(at, at + wire::kHeaderSize);
+    put_content(piece.bytes);
+    at += wire::kPieceTrailerSize;
+    wire::finish_piece({header, at}, sender_of(ends), piece);
   }
-  uint8_t* at = out.data();
-  const Bytes footer = ends.subspan(wire::kHeaderSize);
-  for (const Bytes part : {ends.first(wire::kHeaderSize), content.subspan(train.bytes()), footer})
-    at = std::copy_n(part.data(), part.size(), at);
-  store(at - footer.size() + wire::kTrainInFooter + wire::kTrainSize - wire::kTagSize, seal.digest);
-  store(at, keys.tags.tag({out.data(), at}, seal.tail));
+  copy(ends.first(wire::kHeaderSize));
+  put_content(content.subspan(train.bytes()));
+  uint8_t* const footer = at;
+  copy(ends.subspan(wire::kHeaderSize));
+  store(footer + wire::kTrainInFooter + wire::kTrainSize - wire::kTagSize, seal.digest);
+  copy(keys.tags.tag(ends.first(wire::kHeaderSize), seal.tail, {footer, at}));
+  if (parts) parts->emplace_back(unlisted, at);
   return {neighbor, number, keys.tags, seal};
 }
 

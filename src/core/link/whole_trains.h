@@ -47,8 +47,9 @@ struct UnsealedTrain {
   size_t piece_size() const { return train.piece_bytes + wire::kPieceOverhead; }
   // Of all its datagrams.
   size_t size() const { return content.size() + train.pieces * wire::kPieceOverhead + ends.size() + wire::kTagSize; }
-  // Writes those end to end.
-  SealedTrain write(std::span<uint8_t> out) const;
+  // Writes those end to end. With `parts` it leaves the content where it is, and writes only what goes round it: then
+  // the parts that it lists there, end to end, are the datagrams.
+  SealedTrain write(std::span<uint8_t> out, std::vector<Bytes>* parts = nullptr) const;
 
   RouterId neighbor{};
   uint64_t number = 0;
