@@ -1,5 +1,7 @@
 # Which hash reads a packet
 
+[A later page](vector-hashes.md) replaces the rows for the log and the tags, and the rule of libraries only.
+
 ## The problem
 
 On an EPYC of family 25, GHASH took 18.7% of the CPU of Harrowgate's 640 processes: 510 ns for a packet and hop, where a Xeon with AVX-512 takes 230.
