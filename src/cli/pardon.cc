@@ -119,15 +119,14 @@ std::string hand_to_all(const pb::Signed& pardon, const fs::path& file, const in
   return fmt::format("{} of {} routers took the pardon, and pass it on.", all.answers.size(), mesh.contacts().size());
 }
 
-// Across a partition that the operator knows of, there is nothing to wait for.
-incident::Names routers_not_reached(const pb::Signed& pardon, const PardonRequest& request, const incident::Mesh& mesh,
+// Even across a partition that the operator knows of, it takes time to reach the routers on this side.
+incident::Names routers_not_reached(const pb::Signed& pardon, const incident::Mesh& mesh,
                                     const incident::Accounts& accounts) {
   const verdict::Record record = record_of(pardon).value();
   const verdict::Record::Party& subject = record.parties[0];
   const std::string item = subject.generation == 0 ? wire::record_item(record.key)
                                                    : wire::dead_key_item(number(subject.id), subject.generation - 1);
-  return routers_without(item, mesh, accounts, request.despite_partition ? 0s : limits::kRollCallTime,
-                         subject.generation == 0 ? "" : subject.name);
+  return routers_without(item, mesh, accounts, limits::kRollCallTime, subject.generation == 0 ? "" : subject.name);
 }
 
 void require_all_reached(const incident::Names& not_reached, const std::string& meaning, const fs::path& file) {
@@ -155,7 +154,7 @@ void submit(const pb::Signed& pardon, const fs::path& file, const PardonRequest&
   // The key that goes with a new pardon may have been installed first.
   const uint32_t in_use = generation_in_use(terms.name(), mesh, accounts);
   if (in_use > terms.generation() || (in_use == terms.generation() && was_known)) {
-    const incident::Names lacking = routers_not_reached(pardon, request, mesh, accounts);
+    const incident::Names lacking = routers_not_reached(pardon, mesh, accounts);
     throw ControlError(fmt::format(
         "{} was handed over before, and {}; the key that {} uses now, of generation {}, stays alive; if you meant that "
         "one, sign a new pardon from the latest folder",
@@ -173,7 +172,7 @@ void submit(const pb::Signed& pardon, const fs::path& file, const PardonRequest&
         "later stays alive; if you meant such a one, sign a new pardon",
         terms.name(), file.string(), terms.generation()));
   }
-  const incident::Names not_reached = routers_not_reached(pardon, request, mesh, accounts);
+  const incident::Names not_reached = routers_not_reached(pardon, mesh, accounts);
   if (was_known) {
     print_line(fmt::format(
         "{} was handed over before, and changes nothing now: any key of {} of generation {} or later stays alive.",
@@ -299,12 +298,11 @@ void pardon_deployed(const PardonRequest& request, incident::Mesh mesh, const in
 }
 
 // No conviction can fall by a pardon that kills no key, so no router need be in touch but one that takes it.
-void hand_over_ruling(const fs::path& file, const PardonRequest& request, const incident::Mesh& mesh) {
+void hand_over_ruling(const fs::path& file, const incident::Mesh& mesh) {
   const pb::Signed ruling = read_signed(file);
   print_line(hand_to_all(ruling, file, mesh) + " It kills no key, and only upholds or lifts.");
   incident::Inquiry afterwards(mesh);
-  require_all_reached(routers_not_reached(ruling, request, mesh, afterwards.gather()), "there it may not count yet",
-                      file);
+  require_all_reached(routers_not_reached(ruling, mesh, afterwards.gather()), "there it may not count yet", file);
 }
 
 void rule_on_convictions(const PardonRequest& request, const Target& target) {
@@ -312,7 +310,7 @@ void rule_on_convictions(const PardonRequest& request, const Target& target) {
   require_keys(keys);
   confirm_rotation(keys, target, request.despite_partition);
   incident::Inquiry inquiry(target.whole_mesh(keys));
-  hand_over_ruling(sign_ruling(keys, ruling_in(request, keys, gather(inquiry))), request, inquiry.mesh());
+  hand_over_ruling(sign_ruling(keys, ruling_in(request, keys, gather(inquiry))), inquiry.mesh());
 }
 
 // Whoever signed it asked no router, and the mesh may have convicted others since.
@@ -322,7 +320,7 @@ void hand_over(const PardonRequest& request, const Target& target) {
   if (!terms) throw BadInput(request.file, "this is not a pardon; `tally pardon ROUTER` writes one");
   incident::Mesh mesh = target.whole_mesh(request.keys);
   if (!request.keys.empty()) mesh.set_operator_key(fs::path(request.keys) / "operator.pub");
-  if (terms->generation() == 0) return hand_over_ruling(request.file, request, mesh);
+  if (terms->generation() == 0) return hand_over_ruling(request.file, mesh);
   incident::Inquiry inquiry(mesh);
   const incident::Accounts& accounts = gather_afresh(inquiry, request, request.despite_partition);
   const verdict::Records shown = incident::pardons_shown_by(mesh, accounts.scrutiny->key);

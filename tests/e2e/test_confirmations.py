@@ -48,6 +48,26 @@ def test_a_router_that_only_says_that_it_took_a_pardon_does_not_confirm_it(mesh:
     tally("pardon", "--file", ruling, *mesh.sockets("c"))
 
 
+def test_despite_a_partition_a_pardon_has_time_to_spread(mesh: SmallMesh) -> None:
+    """It leaves a only once the routers have been asked for it twice."""
+    ruling = json.loads(tally("keygen", "--lift", "x", "--out", mesh.keys, "--json").stdout)["pardon"]
+    polls = []
+    slow = mesh.liar("a", lambda request, reply: None)
+
+    class Late(slow.RequestHandlerClass):
+        def handle(self) -> None:
+            request = json.loads(self.rfile.readline())
+            reply = {} if request["command"] == "pardon" else ask(mesh.socket("a"), **request)
+            self.wfile.write(json.dumps(reply).encode() + b"\n")
+            if any(item.startswith("record:") for item in request.get("items", [])):
+                polls.append(request)
+                if len(polls) == 2:
+                    ask(mesh.socket("a"), "pardon", pardon=Path(ruling).read_bytes().hex())
+
+    slow.RequestHandlerClass = Late
+    tally("pardon", "--file", ruling, "--despite-partition", *mesh.sockets(slow))
+
+
 def swallowing_pardons(mesh: SmallMesh, handler: type) -> type:
     class Swallowing(handler):
         def handle(self) -> None:

@@ -35,7 +35,7 @@ Names routers_without(const std::string& item, const Mesh& mesh, const Accounts&
     signatures.collect(questions, accounts, Signatures::Wait::kForAll, Signatures::kEveryRouter);
     for (const std::string& name : signatures.weigh(accounts).holders_of(item)) missing.erase(name);
     if (tries > 1 && std::chrono::steady_clock::now() > deadline) break;
-    if (!missing.empty() && patience > 0s) std::this_thread::sleep_for(kBetweenPolls);
+    if (!missing.empty()) std::this_thread::sleep_for(kBetweenPolls);
   }
   return {missing.begin(), missing.end()};
 }
