@@ -72,6 +72,7 @@ def test_an_old_disk_gets_what_it_lacks_and_counts_nothing_twice(fork: Mesh) -> 
         a.host.run(f"cd {a.folder}; " + ("cp -a state copy" if keeps_a_copy else "rm -r state; mv copy state"))
         a.start()
         fork.converge()
+        await_the_copy(a, y, z)  # of what it wrote as it stopped, which could else pass for that of the next counts
     eventually(lambda: figures(a, "acme")["sent"] >= 200, "the counts to come back")
     send_and_await_the_write(fork, 1)
     await_the_copy(a, y, z)

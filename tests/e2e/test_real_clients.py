@@ -52,7 +52,9 @@ def iperf3(mesh, family, options):
 
 @both_families
 def test_ping_gets_every_answer(mesh, family):
-    assert " 20 received" in mesh.left.run(f"ping -c 20 -i 0.01 {RIGHT[family]}")
+    # Without a deadline, ping waits only two round trips for the last answer. With one, it sends until it has 20.
+    said = mesh.left.run(f"ping -c 20 -i 0.01 -w 30 {RIGHT[family]}")
+    assert re.findall(r"icmp_seq=(\d+) ttl", said)[:20] == [str(number) for number in range(1, 21)]
 
 
 @both_families
