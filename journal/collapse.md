@@ -1,7 +1,7 @@
 # What makes 640 routers collapse
 
 **The problem.** On a host that took CPU away in bursts, three runs of Harrowgate [collapsed](bugs/collapse-at-640.md): 634 or more routers stopped sealing, and the rate did not come back. An even shortage did not do that.
-This page finds the causes. No cure is in the product.
+This page finds the causes. [The cures](doing-less.md) came later.
 
     bench/stalls.py --seed 70106 --paused 0.1 --longest 6 --together 20 --end 35 --cores 20 --cores-after 20 --duration 80
 

@@ -105,4 +105,4 @@ One run of `bench/crowded` at b78faa9c, on 32 quiet cores of family 26 and seed 
 **A cold start of 3,200 real routers** took 15 s with five on a core. With ten on a core of some hosts it did not end, with no traffic: links failed, 1,000 were called `unstable`, and that news kept every router busy.
 No test has that case. The simulator shows its beginning: [352 routers with 0.012 cores each](../flat-cost.md) log up to 211 link failures in their start, but do converge.
 
-**After long pauses** a mesh that is short of CPU can stay collapsed. [The causes are traced](../collapse.md), and `bench/stalls.py` shows it.
+**After long pauses** a mesh that is short of CPU can stay collapsed. [The causes are traced](../collapse.md), and `bench/stalls.py` shows it. Routers [now do less amid stalls](../doing-less.md), which ends it in a simulated cut unless that is starved even at rest. `tests/sim/stalls_test.cc` has the rules.
