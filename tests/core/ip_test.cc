@@ -2,6 +2,9 @@
 
 #include <gtest/gtest.h>
 
+#include <map>
+#include <random>
+
 #include <numeric>
 
 #include "base/codec.h"
@@ -42,6 +45,25 @@ Buffer udp_packet(size_t size, bool may_fragment) {
 TEST(Prefix, IsRefusedWithStrayBitsOrABadLength) {
   for (const char* text : {"192.0.2.1/24", "192.0.2.0/33", "192.0.2.0", "2001:db8::/129", "x/8", "10.0.0.0/8x"}) {
     EXPECT_FALSE(Prefix::parse(text)) << text;
+  }
+}
+
+TEST(PrefixTable, AgreesWithAPlainMapThroughInsertionsAndErasures) {
+  PrefixTable<uint32_t> table;
+  std::map<Address, uint32_t> plain;
+  std::mt19937 random(1);
+  for (uint32_t step = 1; step < 50'000; ++step) {
+    Address address{0x20};
+    store(&address[2], static_cast<uint16_t>(random() % (8 + step / 50)));
+    const auto known = plain.find(address);
+    ASSERT_EQ(table.find(address), known == plain.end() ? std::nullopt : std::optional(known->second));
+    if (random() % 2 == 0) {
+      table.insert({address, 32}, step);
+      plain.try_emplace(address, step);
+    } else {
+      table.erase({address, 32});
+      plain.erase(address);
+    }
   }
 }
 

@@ -6,8 +6,7 @@ namespace tallymesh::forward {
 
 void Forwarder::take(std::span<Offer> offers) {
   const Fib::Hold hold(fib_);
-  for (Offer& offer : offers)
-    offer.customer = customers_.count(offer.header.source);  // side by side, as half still miss
+  for (Offer& offer : offers) offer.customer = customers_.count(offer.header.source);
   const auto find_egress = [&](Offer& offer) {
     admit(offer);
     if (!offer.egress) return;

@@ -7,6 +7,7 @@
 
 #include "base/codec.h"
 #include "base/hash_map.h"
+#include "base/probed_map.h"
 
 namespace tallymesh::wire {
 
@@ -55,13 +56,21 @@ inline bool is_ipv4(const Address& address) {
   return load<uint64_t>(address.data()) == 0 && load<uint32_t>(&address[8]) == 0xffff'0000;
 }
 
+// Only certificates and the host's own files and routes name the prefixes of a table, so this needs no secret.
+struct PrefixHash {
+  uint64_t operator()(const Prefix& prefix) const {
+    const auto [high, low, length] = prefix.words();
+    const __uint128_t product = __uint128_t{high ^ 0x243f'6a88'85a3'08d3} * (low ^ 0x1319'8a2e'0370'7344);
+    return (static_cast<uint64_t>(product >> 64) ^ static_cast<uint64_t>(product) ^ length) * 0x9e37'79b9'7f4a'7c15;
+  }
+};
+
 // Longest-prefix match: one hash lookup for each length in use.
 template <typename Value>
 class PrefixTable {
  public:
   void insert(const Prefix& prefix, Value value) {
-    entries_.try_emplace(prefix, value);
-    add_length(prefix.length);
+    if (!entries_.find(prefix)) (*this)[prefix] = std::move(value);
   }
 
   Value& operator[](const Prefix& prefix) {
@@ -76,8 +85,8 @@ class PrefixTable {
     const int shortest = (is_ipv4(address) ? 96 : 0) + !with_default;  // ::/0 is no route for IPv4
     for (const uint8_t length : lengths_) {
       if (length < shortest) break;
-      const auto entry = entries_.find(Prefix::covering(address, length));
-      if (entry != entries_.end() && test(entry->second)) return true;
+      const Value* value = entries_.find(Prefix::covering(address, length));
+      if (value && test(*value)) return true;
     }
     return false;
   }
@@ -92,7 +101,7 @@ class PrefixTable {
   std::optional<uint8_t> longest_match(const Address& address) const {
     for (const uint8_t length : lengths_) {
       if (length <= (is_ipv4(address) ? 96 : 0)) break;
-      if (entries_.contains(Prefix::covering(address, length))) return length;
+      if (entries_.find(Prefix::covering(address, length))) return length;
     }
     return std::nullopt;
   }
@@ -109,7 +118,7 @@ class PrefixTable {
     if (place == lengths_.end() || *place != length) lengths_.insert(place, length);
   }
 
-  HashMap<Prefix, Value> entries_;
+  ProbedMap<Prefix, Value, PrefixHash> entries_;
   absl::InlinedVector<uint8_t, 16> lengths_;  // the longest first
 };
 
