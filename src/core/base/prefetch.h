@@ -26,6 +26,13 @@ inline void prefetch(const void* first, size_t bytes) {
   if (bytes > 1) prefetch_line(first, bytes - 1);
 }
 
+// For a buffer that is filled a packet at a time. After each, this keeps a whole packet's room fetched beyond its end.
+inline constexpr size_t kRoomAhead = 24 * kCacheLine;
+inline void prefetch_room(const void* end, size_t just_written = kRoomAhead) {
+  for (size_t at = kRoomAhead - std::min(just_written, kRoomAhead); at < kRoomAhead; at += kCacheLine)
+    prefetch_line(end, at);
+}
+
 inline size_t bytes_between(const void* first, const void* last) {
   return static_cast<const char*>(last) - static_cast<const char*>(first);
 }

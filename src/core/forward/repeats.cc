@@ -32,7 +32,7 @@ RecentPackets::Kept* RecentPackets::add(RouterId egress, Bytes packet) {
   kept.previous = previous;
   kept_.expect();
   append(block.bytes, packet);
-  prefetch(std::to_address(block.bytes.end()), 8 * kCacheLine);  // for the next packet
+  prefetch_room(std::to_address(block.bytes.end()), packet.size());
   return &kept;
 }
 
