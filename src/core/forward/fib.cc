@@ -26,7 +26,7 @@ Fib::Entry& Fib::search(const wire::RouteView& route, const Key& key) {
     if (entry.routers == 0) return add(route, key.words, entry);
     if (!has_words(entry, key.words, route.size())) continue;
     if (route.size() <= kShortRoute) return entry;
-    if (as_text(wire::RouteView(long_routes_[entry.long_route]).bytes()) == as_text(route.bytes())) return entry;
+    if (route.is_same_as(wire::RouteView(long_routes_[entry.long_route]))) return entry;
   }
 }
 

@@ -13,10 +13,7 @@ void Forwarder::begin(PacketWork& work) {
   work_ = &work;
   work.learn(self_, auditor_.log.printer());
   const Fib::Hold hold(fib_);
-  for (const PacketWork::Stamped& one : work.encrypted()) {
-    const wire::Packet packet = wire::Packet::parse(one.frame).value();
-    launch(packet, {&fib_.find(packet.stamp.route)}, &one.prints);
-  }
+  for (const PacketWork::Stamped& one : work.encrypted()) launch(one.frame, nullptr, &one.prints);
   work.forget_encrypted();
 }
 

@@ -85,6 +85,13 @@ class RouteView {
     }
     return times == 1 ? std::optional(found) : std::nullopt;
   }
+  // By words, as routes are too short to be worth a call.
+  bool is_same_as(const RouteView& other) const {
+    const size_t size = bytes_.size();
+    if (size != other.bytes_.size() || size < 8 || size > 16) return as_text(bytes_) == as_text(other.bytes_);
+    const auto differ = [&](size_t at) { return load<uint64_t>(&bytes_[at]) ^ load<uint64_t>(&other.bytes_[at]); };
+    return (differ(0) | differ(size - 8)) == 0;
+  }
   bool is_simple() const;
   Route copy() const;
 
