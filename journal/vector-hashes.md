@@ -93,6 +93,8 @@ None of these was built:
 - **Reading frames in their pieces** could save 0.7% at most. A frame across two pieces still needs a copy, and GHASH a stitched block and one more call for each piece. That call costs about what the copy of a 1,450-byte piece does.
 - **Merging messages.** Of 13,295, only 4% were a turn's second to one neighbour, and 12% were bare receipts and hellos. The rest are one for each busy link and turn. So fewer messages need fewer busy links, or delay.
 
+Reading two messages at a time, and not eight, should find the buffers warmer. Two runs each gave 2,202 and 1,812 ns against 2,276 and 2,030, but other work took up to a quarter of the cores. That shows nothing, so it stays at eight.
+
 ## Designs that were built, and not taken
 
 **[AES-GCM on 256-bit registers](vector-hashes-gcm.patch)** applies to 5e7eee64, and `TALLY_OWN_GCM=1` turns it on. It saves 48 ns a hop on the cut, or 2.3%; the whole has longer routes, so expect less.
