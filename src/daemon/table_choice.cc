@@ -37,7 +37,8 @@ bool TableChoice::choose(Instant now, Bytes packet, uint64_t read) {
   KernelRoutes::Answers answers = routes_.answers(*header);
   if (answers.empty()) answers.push_back({header->destination});
   const bool is_changing = may_be_older_than_a_change(read) || was_behind_;
-  chosen_ = by_the_notes(packet, answers);
+  // To look up notes that are too old would keep the device's queue long, and so all later ones too old as well.
+  if (log_.has_every_note()) chosen_ = by_the_notes(packet, answers);
   if (!chosen_.empty()) add_fallbacks(packet, answers);
   const bool is_noted = log_.has_every_note();
   if (!chosen_.empty() && is_noted) {

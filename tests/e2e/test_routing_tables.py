@@ -4,13 +4,15 @@ Both sites answer for the same addresses. The main table leads to red's, and tab
 """
 import contextlib
 import select
+import signal
 import socket
+import subprocess
 import time
 from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
-from namespaces import Host, eventually, needs_root
+from namespaces import Host, eventually, needs_root, needs_strace
 from plain_mesh import Anycast, Mesh
 
 pytestmark = needs_root
@@ -237,6 +239,30 @@ def test_nor_do_any_that_are_read_after_their_notes_have_expired(tmp_path: Path)
         sites.a.resume()
         sites.await_links()
         assert ("blue", "red") not in sites.collect() and sites.refused() >= PACKETS
+
+
+@needs_strace
+def test_those_cost_no_look_up_so_a_router_that_is_behind_catches_up(tmp_path: Path) -> None:
+    with Mesh(tmp_path, {"a-red": 1, "a-blue": 1}, dead_time_ms=1000) as mesh:
+        sites = Sites(mesh)
+        mesh.start()
+        sites.begin(4)
+        sites.ip(TO_BLUE, "rule add pref 100 iif from-blue table 1020")
+        eventually(sites.is_noting_next_hops, "the kernel's notes")
+        tracing = f"strace -f -o {tmp_path}/calls -e trace=%network -p {sites.a.process.pid}"
+        tracer = sites.a.host.start(*tracing.split(), stderr=subprocess.PIPE)
+        assert b"attached" in tracer.stderr.readline()
+        refused = sites.refused()
+        sites.a.process.send_signal(signal.SIGSTOP)
+        eventually(lambda: "stopped by SIGSTOP" in (tmp_path / "calls").read_text(), "the router to stop")
+        for _ in range(10):
+            sites.send_burst()
+        time.sleep(1.05)  # the life of a note
+        sites.a.resume()
+        eventually(lambda: sites.refused() >= refused + 20 * PACKETS, "all to be refused")
+        tracer.terminate()
+        tracer.wait()
+        assert (tmp_path / "calls").read_text().count("NFT_MSG_GETSETELEM") < 20 * PACKETS
 
 
 def test_nor_do_any_that_have_just_moved_to_a_route_which_the_router_has_yet_to_read(sites: Sites) -> None:
