@@ -4,6 +4,7 @@
 namespace tallymesh {
 
 void Daemon::Loop::store(uint64_t ticket, const std::string& key, const std::string& value) {
+  wrapper_.on_write(key);
   store_->write(last_ticket_ = ticket, key, value);
 }
 

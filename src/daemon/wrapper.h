@@ -27,9 +27,10 @@ class Wrapper {
   virtual Duration wall_clock_offset() const { return {}; }
   virtual bool is_wall_clock_synchronised(bool by_the_kernels_word) const { return by_the_kernels_word; }
 
-  // Of the Daemon, these three may call only now() and config().
+  // Of the Daemon, these four may call only now() and config().
   virtual bool on_deliver(Bytes /*packet*/) { return true; }
   virtual void on_event(const pb::Event&) {}
+  virtual void on_write(std::string_view /*key*/) {}  // to the store
   // `from` is the neighbour whose address sent it, if any.
   virtual bool on_receive(std::optional<RouterId> /*from*/, Bytes /*datagram*/) { return true; }
 

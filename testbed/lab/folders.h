@@ -26,6 +26,7 @@ struct Folders {
   std::filesystem::path counts() const { return records / "endpoints.jsonl"; }
   std::filesystem::path gaps() const { return records / "gaps.jsonl"; }
   std::filesystem::path samples(const std::string& name) const { return records / "routers" / name / "samples.jsonl"; }
+  std::filesystem::path turns(const std::string& name) const { return records / "routers" / name / "turns.bin"; }
   std::filesystem::path output(const std::string& name) const { return records / "routers" / name / "tallyd.log"; }
 };
 

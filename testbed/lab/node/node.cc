@@ -35,6 +35,7 @@ Node::Node(const Setup& setup, const Folders& folders, Line launcher, const pb::
       compromise_(setup.plan(), self_, clock_, scenario::RunFolder(folders.records)),
       recorder_(folders, setup.name_of(self_), clock_.now()),
       wall_clock_offset_(setup.plan().clock_skew(self_)) {
+  if (std::getenv(TurnLog::kSwitch)) turns_.emplace(folders.turns(setup.name_of(self_)));
   catch_up(briefing);
 }
 
@@ -82,6 +83,10 @@ void Node::on_event(const tallymesh::pb::Event& event) {
   launcher_.send(note);
 }
 
+void Node::on_write(std::string_view key) {
+  if (turns_) turns_->on_write(key, clock_.now());
+}
+
 bool Node::on_receive(std::optional<RouterId> from, Bytes datagram) {
   return !from || wires_.carry(*daemon_, *from, datagram);
 }
@@ -101,6 +106,8 @@ Instant Node::after_poll(Daemon& daemon) {
   compromise_.poll(now);
   recorder_.flush();
   has_told_of_verdict_ = false;
+  if (turns_ && phase_ == Phase::kPlaying)
+    turns_->on_turn(daemon.router().counts(), customers_.unoffered(), clock_.now());
   if (is_due(next_news_, now, kNewsPeriod)) {
     tell_news(now);
     const bool is_first = self_ == RouterId{0};  // one word begins the history, and each clock needs its own

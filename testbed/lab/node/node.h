@@ -4,6 +4,7 @@
 #include "lab/node/compromise.h"
 #include "lab/node/customers.h"
 #include "lab/node/recorder.h"
+#include "lab/node/turn_log.h"
 #include "lab/node/wires.h"
 
 namespace tallymesh::lab {
@@ -23,6 +24,7 @@ class Node final : public Wrapper {
   bool is_wall_clock_synchronised(bool) const override { return clock_steps_ == 0; }  // as in the simulator
   bool on_deliver(Bytes packet) override;
   void on_event(const tallymesh::pb::Event& event) override;
+  void on_write(std::string_view key) override;
   bool on_receive(std::optional<RouterId> from, Bytes datagram) override;
   void before_poll(Daemon& daemon) override;
   Instant after_poll(Daemon& daemon) override;
@@ -47,6 +49,7 @@ class Node final : public Wrapper {
   Customers customers_;
   Compromise compromise_;
   Recorder recorder_;
+  std::optional<TurnLog> turns_;
   Daemon* daemon_ = nullptr;  // once it has been constructed
 
   Duration wall_clock_offset_;
