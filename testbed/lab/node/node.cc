@@ -126,7 +126,8 @@ void Node::take_orders() {
     if (!order.has_cue()) continue;
     const Cue cue(order.cue(), setup_.scenario());
     apply(cue);
-    if (cue.strikes(self_)) set_switches();
+    // To undo a drain is news for the whole mesh, even if there was none.
+    if (cue.strikes(self_) && (cue.is(Kind::kDrain) || cue.is(Kind::kDiskFull))) set_switches();
     if (cue.is(Kind::kPardon) && cue.begins) submit_pardons(cue);
   }
   if (heard != Line::Heard::kNothing) daemon_->stop();
