@@ -58,8 +58,9 @@ bool CommitCount::holds_just(const Entries& spares) const {
 void CommitCount::create() const { open_count(file_); }
 
 // In place, so that the count needs no room on the disk and no sync of the folder.
-bool CommitCount::write(uint32_t commits, const Entries& spares) const {
-  const std::string text = fmt::format("{0:10} {0:10}\n{1}", commits, text_of_spares(spares));
+bool CommitCount::write(uint32_t commits, const Entries& spares) {
+  if (spares_text_.empty() || spares != spares_) spares_text_ = text_of_spares(spares_ = spares);
+  const std::string text = fmt::format("{0:10} {0:10}\n{1}", commits, spares_text_);
   const Descriptor out = open_count(file_);
   return out && ::pwrite(out.get(), text.data(), text.size(), 0) == std::ssize(text);
 }

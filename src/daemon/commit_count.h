@@ -27,11 +27,13 @@ class CommitCount {
   void create() const;
   const std::filesystem::path& file() const { return file_; }
   // Once the commit is durable, so that the count is never ahead of a sound store. False if that failed.
-  bool write(uint32_t commits, const Entries& spares) const;
+  bool write(uint32_t commits, const Entries& spares);
   bool sync() const;
 
  private:
   std::filesystem::path file_;
+  Entries spares_;  // as last written: every commit writes them twice, and their checksum is the dear part
+  std::string spares_text_;
 };
 
 }  // namespace tallymesh

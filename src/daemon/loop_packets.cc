@@ -30,7 +30,8 @@ Instant Daemon::Loop::turn() {
   edge_drops_.tell_ingresses([&](RouterId ingress, uint32_t packets) { router_->on_undelivered(ingress, packets); });
   if (guard_) router_->on_spoofed(guard_->take_spoofed());
   wrapper_.before_poll(daemon_);
-  send_after(departures_ ? &*departures_ : nullptr, [this] { router_->poll(now_); });
+  send_after(departures_ ? &*departures_ : nullptr,
+             [this] { store_->write_together([this] { router_->poll(now_); }); });
   const Instant wanted = wrapper_.after_poll(daemon_);
   flush();
   if (underlay_)
@@ -149,7 +150,7 @@ void Daemon::Loop::forward() {
 
 void Daemon::Loop::relay() {
   if (const uint64_t ticket = store_->stored_ticket(); ticket > stored_ticket_) router_->on_stored(now_, ticket);
-  send_after(nullptr, [this] { router_->relay(now_); });
+  send_after(nullptr, [this] { store_->write_together([this] { router_->relay(now_); }); });
 }
 
 // If a router is late for want of a shared core, the rest of its turn may take a second. So a record that has just come

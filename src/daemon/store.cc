@@ -29,11 +29,29 @@ Store::Store(std::unique_ptr<Database> database, Callbacks callbacks, Mark* mark
       thread_([this](const std::stop_token& stop) { work(stop); }) {}
 
 void Store::write(uint64_t ticket, const std::string& key, const std::string& value) {
-  const std::lock_guard lock(mutex_);
-  waiting_[key] = value;
-  last_ticket_ = ticket;
-  if (!value.empty() && !verdict::Ledger::holds_no_record(key)) last_record_ticket_ = ticket;
+  {
+    const std::lock_guard lock(mutex_);
+    waiting_[key] = value;
+    last_ticket_ = ticket;
+    if (!value.empty() && !verdict::Ledger::holds_no_record(key)) last_record_ticket_ = ticket;
+  }
+  if (!is_gathering_) ask_for_commit();
+}
+
+void Store::ask_for_commit() {
+  {
+    const std::lock_guard lock(mutex_);
+    is_commit_wanted_ = !waiting_.empty();
+  }
   wake_.notify_one();
+}
+
+void Store::write_together(absl::FunctionRef<void()> work) {
+  const uint64_t before = last_ticket_;
+  is_gathering_ = true;
+  work();
+  is_gathering_ = false;
+  if (last_ticket_ != before) ask_for_commit();
 }
 
 bool Store::is_overdue(Instant now) {
@@ -69,7 +87,8 @@ void Store::fail_writes(bool failing) { failing_ = failing; }
 void Store::work(const std::stop_token& stop) {
   if (!database_->damage().empty()) try_write({});  // if this fails, so will the first real write
   std::unique_lock lock(mutex_);
-  while (wake_.wait(lock, stop, [this] { return !waiting_.empty(); })) {
+  while (wake_.wait(lock, stop, [this] { return is_commit_wanted_; })) {
+    is_commit_wanted_ = false;
     Entries changes = std::exchange(waiting_, {});
     const uint64_t ticket = last_ticket_;
     lock.unlock();
@@ -79,6 +98,7 @@ void Store::work(const std::stop_token& stop) {
     lock.lock();
     if (why.empty()) continue;
     waiting_.merge(changes);  // newer values stay
+    is_commit_wanted_ = true;
     wake_.wait_for(lock, stop, kRetryPeriod, [] { return false; });
     if (stop.stop_requested()) return;
   }

@@ -2,6 +2,8 @@
 // share one commit.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <condition_variable>
 #include <functional>
 #include <map>
@@ -25,6 +27,8 @@ class Store {
   Store(std::unique_ptr<Database> database, Callbacks callbacks, Mark* mark = nullptr);
 
   void write(uint64_t ticket, const std::string& key, const std::string& value);
+  // The writes of `work` begin no commit until it has ended, so that they share one.
+  void write_together(absl::FunctionRef<void()> work);
 
   // Whether one sync is taking too long, or the whole wait of a record, which others need. Ask in every turn.
   bool is_overdue(Instant now);
@@ -37,6 +41,7 @@ class Store {
   void fail_writes(bool failing);
 
  private:
+  void ask_for_commit();
   void work(const std::stop_token& stop);
   std::string try_write(const Entries& changes);
   void confirm(uint64_t ticket);
@@ -54,9 +59,11 @@ class Store {
   std::condition_variable committed_;
   Entries waiting_;  // by key, so a disk that stays full costs no more memory than the store holds
   uint64_t last_ticket_ = 0;
+  bool is_commit_wanted_ = false;
 
   std::atomic<uint64_t> stored_ticket_ = 0;
   uint64_t last_record_ticket_ = 0;
+  bool is_gathering_ = false;
   uint64_t stored_when_asked_ = 0;
   uint64_t syncs_when_asked_ = 0;
   Instant asked_;

@@ -32,10 +32,11 @@ std::string evidence_file_name(const std::string& id) { return stem_of(id) + ".e
 
 std::string evidence_file_pattern(const std::string& id) { return stem_of(id) + ".*evidence"; }
 
-fs::path save_evidence(const fs::path& folder, const std::string& id, const std::string& bytes) {
+fs::path save_evidence(const fs::path& folder, const std::string& id, const std::string& bytes, bool trusts_writers) {
   fs::path file = folder / evidence_file_name(id);
   for (std::string digest = digest_of(bytes); fs::exists(file) && !fs::is_empty(file); digest = digest_of(digest)) {
     if (read_file(file) == bytes) {
+      if (trusts_writers) return file;
       sync_file(file);  // whoever wrote it may not have got that far
       sync_folder(folder);
       return file;

@@ -19,8 +19,9 @@ std::string evidence_file_pattern(const std::string& id);
 
 // Returns the file that now holds these bytes, durably. Evidence is never overwritten or moved: other evidence for the
 // same id gets its own digest in its name. Throws std::system_error or BadInput.
+// With `trusts_writers`, whoever has written such a file already is left to sync it.
 std::filesystem::path save_evidence(const std::filesystem::path& folder, const std::string& id,
-                                    const std::string& bytes);
+                                    const std::string& bytes, bool trusts_writers = false);
 
 // In FOLDER/.pardons, where tally-verify looks, and where the shell's * does not.
 void save_pardon_beside_evidence(const std::filesystem::path& folder, const std::string& bytes);

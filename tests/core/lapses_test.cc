@@ -67,6 +67,21 @@ TEST_P(AFallenConviction, IsLapsedAlsoAfterARestartAndSaysWhy) {
   }
 }
 
+TEST(ANoteOfAConviction, GoesToTheDiskWithItsFinding) {
+  Keeper author;
+  convict_by(author, {2, 3, 4});
+  const auto& records = author.ledger.records();
+  const auto finding = std::ranges::find_if(records, [](auto& one) { return one.second.convicts_by_witnesses(); });
+  ASSERT_NE(finding, records.end());
+
+  Keeper keeper;
+  keeper.ledger.submit(finding->second.message, RouterId{0});
+  const uint64_t one_commit = keeper.ledger.last_ticket();
+  keeper.flush();
+  EXPECT_EQ(keeper.ledger.last_ticket(), one_commit);
+  EXPECT_TRUE(std::ranges::any_of(keeper.disk, [](const auto& entry) { return Lapses::is_note(entry.first); }));
+}
+
 TEST(ANoteOfAConviction, MakesNoRouterLapsedIfOneBitOfItIsTorn) {
   Keeper keeper;
   convict_by(keeper, {2, 3, 4});

@@ -48,6 +48,20 @@ TEST_F(AStoresThread, IsAwaitedOnlyForARecordAndOnlyUntilThatIsDurable) {
   EXPECT_EQ(store.stored_ticket(), 2);
 }
 
+TEST_F(AStoresThread, MakesOneCommitOfWritesThatBelongTogether) {
+  std::atomic<int> commits = 0;
+  {
+    Store store(std::make_unique<Database>(folder.path()), {[&](uint64_t) { ++commits; }, [](const std::string&) {}});
+    store.write_together([&] {
+      store.write(1, "a", "a");
+      store.await_records(200ms);
+      store.write(2, "b", "b");
+    });
+    store.await_records(1h);
+  }
+  EXPECT_EQ(commits, 1);
+}
+
 int slow_down_commits(sqlite3* connection, char** /*error*/, const sqlite3_api_routines* /*api*/) {
   sqlite3_commit_hook(
       connection, [](void*) { return std::this_thread::sleep_for(300ms), 0; }, nullptr);

@@ -10,7 +10,7 @@ void fuzz(Bytes input) {
   static const fuzzing::Folder folder;
   const google::protobuf::LogSilencer quiet;
   folder.put("commits", input);
-  const CommitCount count(folder.path);
+  CommitCount count(folder.path);
   const uint32_t commits = count.read().value_or(0);
   const Entries spares = count.read_spares();
   require(count.write(commits, spares) && count.read() == commits && count.read_spares() == spares,

@@ -24,8 +24,8 @@ void Ledger::note_convictions() {
   }
 }
 
-// Before a pardon goes to the disk. A conviction that is ahead of it may be confirmed together with it, and so never be
-// in force.
+// Before a pardon goes to the disk: a conviction that is ahead of it may be confirmed together with it, and so never be
+// in force. And just behind a conviction, so that its note needs no commit of its own.
 void Ledger::note_coming_convictions() {
   for (const Pending& one : pending_) {
     if (one.is_pardon() && !one.record.kills_keys()) continue;
