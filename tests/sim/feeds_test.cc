@@ -128,6 +128,19 @@ TEST(ARouterWithOneHonestNeighborInEight, GetsEnoughAttestations) {
   }
 }
 
+// Simulated routers batch, as those do that share cores.
+TEST(ADenseMesh, DoesNotWriteManyAdmissionsEverywhereAtOnce) {
+  const scenario::Records records = Simulation(dense_mesh(1, 12), {.stages = admitter}).finish();
+  std::map<int64_t, std::set<std::string>> writers;  // by the tenth of a second
+  for (const auto& [router, rows] : records.events) {
+    for (const auto& [t, event] : rows) {
+      if (event.event() == "stored") writers[static_cast<int64_t>(10 * t)].insert(router);
+    }
+  }
+  ASSERT_FALSE(writers.empty());
+  for (const auto& [tenth, routers] : writers) EXPECT_LE(routers.size(), kDenseRouters / 4);
+}
+
 TEST(ADenseMesh, SendsManyAdmissionsOnFewOfItsLinks) {
   Simulation run(dense_mesh(1, 12), {.stages = admitter});
   const scenario::Records records = run.finish();

@@ -13,6 +13,9 @@ using Admission = Admissions::Admission;
 constexpr Duration kHorizon = limits::kCongestedTime + limits::kRecordHorizon * 1s;
 constexpr Duration kRelayHorizon = kHorizon - 2 * limits::kLargestSkew;
 
+// Between the turns of one id and the next. By the golden ratio, so that any run of ids is spread evenly.
+constexpr Duration kStagger = 618ms;
+
 constexpr uint64_t kBpsInMbps = 1'000'000;
 
 Admission::Version version_of(const pb::Admission& says) { return {says.generation(), says.until()}; }
@@ -251,11 +254,27 @@ void Admissions::poll() {
   if (!context_.links.caught_up()) return;  // until then its clock may be wrong
   if (reviews_.due(now)) review();
   if (std::exchange(has_overflowed_, may_have_overflowed()) != may_have_overflowed()) is_overflow_written_ = false;
-  const bool has_turn = in_force_.size() <= limits::kMostShunned || (!writing_ && crowded_turns_.due(now));
+  const bool has_turn = take_turn();
   if (((has_turn && !unwritten_.empty()) || !is_overflow_written_) && !writing_ && writes_.due(now)) write();
   if (has_turn) offers_.poll();
   is_any_owed_ |= std::exchange(sessions_seen_, context_.links.sessions_opened()) != context_.links.sessions_opened();
   if (!in_force_.empty() && is_any_owed_) serve_all();
+}
+
+// A bundle that is written as soon as it comes runs through the mesh as one wave, and so does each later one. Where
+// routers share cores, that takes those from all of them at once. So there each has a moment of its own.
+bool Admissions::take_turn() {
+  const Instant now = context_.clock.now();
+  const Duration before =
+      std::exchange(polled_at_, context_.clock.mesh().time_since_epoch() + kStagger * number(context_.self.id()));
+  const bool is_crowded = in_force_.size() > limits::kMostShunned;
+  const bool is_dense = context_.links.all().size() >= limits::kManyLinks;  // or it has many hops to go
+  if (!context_.links.shares_core() || !is_dense || known_.size() <= limits::kManyLinks)
+    return !is_crowded || (!writing_ && crowded_turns_.due(now));
+  const Duration spacing = is_crowded ? limits::kCrowdedSpacing : limits::kAdmissionSpacing;
+  const bool is_turn = polled_at_ / spacing != before / spacing;
+  if (is_turn) writes_ = Ticker(limits::kAdmissionSpacing);
+  return is_turn;
 }
 
 void Admissions::serve_all() {

@@ -115,6 +115,7 @@ class Admissions final : link::Offers::Owner {
   void renew();
   void restore_own();
   void review();
+  bool take_turn();
   void write();
   void enforce(const Held& changes);
   void serve_all();
@@ -150,6 +151,7 @@ class Admissions final : link::Offers::Owner {
   uint32_t input_limit_mbps_ = 0;
   Ticker writes_{limits::kAdmissionSpacing};
   Ticker crowded_turns_{limits::kCrowdedSpacing};
+  Duration polled_at_{};  // see take_turn()
   Ticker reviews_{1s};
 };
 
