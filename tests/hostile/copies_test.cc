@@ -55,5 +55,28 @@ TEST(Copies, ConvictALiarThatDropsARareLengthBehindANearlyFullLink) {
   EXPECT_THAT(verdicts_on_a_rare_length(380), testing::Contains("convicted:x"));
 }
 
+// As in Harrowgate, the ways round the liar's usual neighbours are idle and thin.
+double time_to_name_behind_thin_links(int seed) {
+  constexpr char kIdle[] = "cost: 2, delay_ms: 1, capacity_mbps: 1.5";
+  Sketch map;
+  map.line({"a", "u", "x", "d", "e"}, kWide).line({"a", "p", "q", "r", "s", "t", "e"}, kWide);
+  for (int way = 0; way < 10; ++way) map.line({"a", nth("u", way), "x", nth("d", way), "e"}, kIdle);
+  const Outcome outcome(sim::Simulation(map.scenario(seed, R"(
+duration_s: 6
+protocol: {k: 1, max_compromised: 5}
+traffic: {pps_per_router: 0, streams: [{name: acme, customer: acme, from: a, to: e, pps: 500}]}
+events: [{at_s: 3, attack: {routers: [x], action: drop, customer: acme, rate: 0.02, cover: lie}}])"))
+                            .finish());
+  return outcome.records().report.figures.at("named_s");
+}
+
+// With f + 1 routes and 30% of each link, the mean was 0.7 s.
+TEST(Copies, NameALiarBehindThinLinksInHalfASecondOnAverage) {
+  constexpr int kSeeds = 16;
+  double sum = 0;
+  for (int seed = 1; seed <= kSeeds; ++seed) sum += time_to_name_behind_thin_links(seed);
+  EXPECT_LT(sum / kSeeds, 0.5);
+}
+
 }  // namespace
 }  // namespace tallymesh::attack

@@ -69,10 +69,11 @@ class Examiner {
   routing::Penalty limit_for(RouterId egress, const Examination& examination, RouterId suspect) const;
   bool may_use(const Route& route, const Examination& examination, RouterId suspect) const;
   void plan(RouterId egress, Examination& examination);
+  void tend(RouterId egress, const Examination& examination, RouterId router, Suspect& suspect);
   void add_routes(RouterId egress, const Examination& examination, RouterId router, Suspect& suspect);
   bool takes_stand_ins(const Suspect& suspect) const;
   void copy_through(Suspect& suspect, size_t bytes, bool is_victim);
-  bool take_room(const Route& route, size_t bytes);
+  bool take_room(const Route& route, size_t bytes, bool is_hasty);
   void spare_thin_links(const Examination& examination, routing::Avoid& avoid) const;
   Route join(RouterId from, RouterId through, RouterId to, routing::Avoid avoid) const;
 
