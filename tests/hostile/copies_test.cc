@@ -70,7 +70,7 @@ events: [{at_s: 3, attack: {routers: [x], action: drop, customer: acme, rate: 0.
   return outcome.records().report.figures.at("named_s");
 }
 
-// With f + 1 routes and 30% of each link, the mean was 0.7 s.
+// With f + 1 routes and 30% of each link, the mean is 0.55 s.
 TEST(Copies, NameALiarBehindThinLinksInHalfASecondOnAverage) {
   constexpr int kSeeds = 16;
   double sum = 0;

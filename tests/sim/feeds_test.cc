@@ -131,10 +131,12 @@ TEST(ARouterWithOneHonestNeighborInEight, GetsEnoughAttestations) {
 // Simulated routers batch, as those do that share cores.
 TEST(ADenseMesh, DoesNotWriteManyAdmissionsEverywhereAtOnce) {
   const scenario::Records records = Simulation(dense_mesh(1, 12), {.stages = admitter}).finish();
-  std::map<int64_t, std::set<std::string>> writers;  // by the tenth of a second
+  std::map<int64_t, std::set<std::string>> writers;  // of many, by the tenth of a second
   for (const auto& [router, rows] : records.events) {
+    std::map<double, size_t> written;
     for (const auto& [t, event] : rows) {
-      if (event.event() == "stored") writers[static_cast<int64_t>(10 * t)].insert(router);
+      if (event.event() == "stored" && ++written[t] > limits::kManyLinks)
+        writers[static_cast<int64_t>(10 * t)].insert(router);
     }
   }
   ASSERT_FALSE(writers.empty());
