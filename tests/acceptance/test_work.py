@@ -3,6 +3,7 @@
 Each figure may be exceeded by a little more than other seeds differ, as any change redraws the run.
 Lower a figure when a change has lowered it. Raise one only with bench/costs.py's figures for 640 processes in hand.
 """
+import csv
 import json
 import os
 import re
@@ -47,7 +48,8 @@ def small_harrowgate(sites, pps):
 
 def totals_of(scenario, folder, *wrapper):
     (folder / "scenario.yaml").write_text(json.dumps(scenario))
-    command = [*wrapper, TALLY, "sim", "run", folder / "scenario.yaml", "--threads", "1", "--out", folder / "run"]
+    command = [*wrapper, TALLY, "sim", "run", folder / "scenario.yaml", "--threads", "1", "--out", folder / "run",
+               "--costs"]
     run = subprocess.run(command, capture_output=True, text=True)
     assert run.returncode == 0, run.stdout + run.stderr
     return json.loads((folder / "run" / "report.json").read_text())["totals"]
@@ -71,3 +73,8 @@ def test_a_router_holds_sends_and_signs_no_more_than_recorded_through_the_attack
     expect_within(0.3, segments=(totals["segments"] / routers, 260),
                   control_bytes_a_second=(totals["control_bytes"] / router_seconds, 12400),
                   signatures_a_second=((totals["signatures"] + totals["signature_checks"]) / router_seconds, 8.7))
+    with (tmp_path / "run" / "costs.csv").open() as costs:
+        in_attacks = [row for row in csv.DictReader(costs) if 15 <= int(row["second"]) < 30]
+    recorded = {"checks": 59, "syncs": 25, "searches": 66, "record_count": 145}  # for each router
+    expect_within(0.5, **{name: (sum(int(row[name]) for row in in_attacks) / routers, figure)
+                          for name, figure in recorded.items()})
