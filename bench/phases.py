@@ -53,9 +53,9 @@ def play(folder: Path, options: argparse.Namespace, lab_options: list[str]) -> N
     lab.send_signal(signal.SIGINT)
     lab.wait()
     faults = map(json.loads, (folder / "run" / "faults.jsonl").read_text().splitlines())
-    processor = next(line for line in Path("/proc/cpuinfo").read_text().splitlines() if "cpu family" in line)
+    family = next(line for line in Path("/proc/cpuinfo").read_text().splitlines() if "cpu family" in line).split()[-1]
     (folder / "run" / "run.json").write_text(json.dumps({
-        "started_at": started_at, "duration_s": options.seconds, "stolen_cores": stolen, "family": processor.split()[-1],
+        "started_at": started_at, "duration_s": options.seconds, "stolen_cores": stolen, "family": family,
         "routers": [router["name"] for router in json.loads((folder / "run" / "topology.json").read_text())["routers"]],
         "compromised": [name for fault in faults if fault["kind"] == "attack" for name in fault["routers"]]}))
 
@@ -71,7 +71,8 @@ def show_attacker(run: Records, name: str, harm: list[Row]) -> None:
     traces = [e for e in run.events["traced"] if e["t"] >= began and e["route"] in routes and "waited_ms" in e]
     blamed, convicted = run.obeyed({name}, {"accused", "convicted"}), run.obeyed({name}, {"convicted"})
     noticed = first(max(began, e["t"] - e["waited_ms"] / 1000) for e in traces)
-    print(f"{name} ({len(routes[0])} hops) noticed {noticed - began:.2f} traced {first(e['t'] for e in traces) - began:.2f}",
+    print(f"{name} ({len(routes[0])} routers) noticed {noticed - began:.2f}",
+          f"traced {first(e['t'] for e in traces) - began:.2f}",
           f"stored {blamed[0] - began:.2f} excluded {spread(blamed, began)}",
           f"bypassed {max(row['t'] for row in harm) - began:.2f}",
           f"convicted {convicted[0] - began:.2f} named {spread(convicted, began)}")
@@ -107,20 +108,21 @@ def show_windows(run: Records, turns: Turns, profile: Profile) -> None:
     for name, spans in windows.items():
         length = sum(end - start for start, end in spans) or math.inf
         rate = turns.within(spans) / length
-        routers = len(turns.routers)
-        sending = rate["all_threads_s"] * profile.share("the kernel's sockets", spans)
-        print(f"{name}: {rate['all_threads_s']:.1f} cores, {rate['all_threads_s'] - rate['computed_s']:.1f} for the disk;",
+        routers, cores = len(turns.routers), rate["all_threads_s"]
+        sending = cores * profile.share("the kernel's sockets", spans)
+        print(f"{name}: {cores:.1f} cores, {cores - rate['computed_s']:.1f} for the disk;",
               f"a router computes {(rate['computed_s'] - sending) / routers:.1%}, sends {sending / routers:.1%},",
               f"waits for a core {rate['queued_s'] / routers:.1%};",
               f"shed {rate['shed'] / rate['offered']:.2%}, unoffered {rate['unoffered'] / rate['offered']:.2%},",
-              f"{rate['forwarded'] / routers:.0f} packets/s, {1e9 * rate['all_threads_s'] / rate['forwarded']:.0f} ns a hop")
+              f"{rate['forwarded'] / routers:.0f} packets/s, {1e9 * cores / rate['forwarded']:.0f} ns a hop")
 
 
 def show_steps(turns: Turns, start: float, end: float, step: float) -> None:
     print("second cores disk queued shed% turns% | checks searches advertisements writes, in thousands a second")
     for at in np.arange(start, end, step):
         rate = turns.between(turns.started_at + at, turns.started_at + at + step) / step
-        print(f"{at:.2f} {rate['all_threads_s']:.0f} {rate['all_threads_s'] - rate['computed_s']:.1f} {rate['queued_s']:.0f}",
+        cores = rate["all_threads_s"]
+        print(f"{at:.2f} {cores:.0f} {cores - rate['computed_s']:.1f} {rate['queued_s']:.0f}",
               f"{100 * rate['shed'] / max(rate['offered'], 1):.0f} {2 * rate['turns'] / len(turns.routers):.0f}|",
               *(f"{rate[name] / 1000:.2g}" if rate[name] < 1e5 else f"{rate[name] / 1000:.0f}"
                 for name in ("signature_checks", "searches", "advertisements", "writes")))
