@@ -46,10 +46,10 @@ def small_harrowgate(sites, pps):
     return scenario
 
 
-def totals_of(scenario, folder, *wrapper):
+def totals_of(scenario, folder, *wrapper, options=()):
     (folder / "scenario.yaml").write_text(json.dumps(scenario))
     command = [*wrapper, TALLY, "sim", "run", folder / "scenario.yaml", "--threads", "1", "--out", folder / "run",
-               "--costs"]
+               *options]
     run = subprocess.run(command, capture_output=True, text=True)
     assert run.returncode == 0, run.stdout + run.stderr
     return json.loads((folder / "run" / "report.json").read_text())["totals"]
@@ -67,7 +67,7 @@ def test_a_packet_and_hop_takes_no_more_instructions_than_recorded(tmp_path):
 
 def test_a_router_holds_sends_and_signs_no_more_than_recorded_through_the_attacks(tmp_path):
     scenario = small_harrowgate(sites=6, pps=4000) | {"duration_s": 35, "expect": {"excluded_s": 2}}
-    totals = totals_of(scenario, tmp_path)
+    totals = totals_of(scenario, tmp_path, options=["--costs"])
     routers = len(scenario["topology"]["routers"])
     router_seconds = routers * scenario["duration_s"]
     expect_within(0.3, segments=(totals["segments"] / routers, 260),
