@@ -83,8 +83,10 @@ TEST_P(ACensusWithPlaces, AgreesWithOneThatSearchesThroughClassesIntervalsAndWip
   const Interval first = chain_.interval();
   chain_.wait(1s);
   int packets = 0;
-  while (chain_.interval() < first + 2) {
-    const auto of = static_cast<wire::Class>(random_() % 3);
+  for (uint32_t classes = 0; chain_.interval() < first + 2; classes += random_() % 20 == 0) {
+    const auto of = static_cast<wire::Class>(classes % 3);
+    chain_.send(1, kRouters - 1, static_cast<wire::Class>((classes + 1) % 3));  // after a wipe, on the same slates
+    ++packets;
     const Duration age = random_() % 8 * 50ms;
     for (uint32_t run = random_() % 10; run > 0; --run, ++packets) {
       Buffer frame = chain_.packet(of, age);
