@@ -62,7 +62,7 @@ def test_a_packet_and_hop_takes_no_more_instructions_than_recorded(tmp_path):
     hops = totals_of(scenario, tmp_path, *counter)["packets_forwarded"]
     instructions = instructions_by_function(tmp_path / "profile")
     in_allocator = sum(count for function, count in instructions.items() if ALLOCATOR.match(function))
-    expect_within(0.1, all=(instructions.total() / hops, 12300), allocator=(in_allocator / hops, 55))
+    expect_within(0.1, all=(instructions.total() / hops, 12000), allocator=(in_allocator / hops, 55))
 
 
 def test_a_router_holds_sends_and_signs_no_more_than_recorded_through_the_attacks(tmp_path):
