@@ -47,3 +47,25 @@ A route that misses the cache of cleared routes is no longer walked for new link
 ## The test bed's own cost
 
 Every router of a run with attackers has an attack stage, and the seam stored the marks of each dated transit packet for it: 24% of a hub at rest, in the prototype's profile. A stage that has no campaign is shown no packet. This is no gain for `tallyd`, which has no stage. A hub that does attack still pays for its notes.
+At 1,600 routers and 1,000 packets/s it shows no gain: the ten busiest hubs take 51 ms in a second at rest, with it and without. It was not measured apart at 3,200.
+
+## All together
+
+With [dark sites](dark-sites.md) and [fewer records](findings-by-offers.md). `bench/continent.py N 1 PPS --measured`, cut to 18 s: three attackers begin in seconds 3 to 5, ten just after second 7, and the sites are dark from 7 to 13.
+The figures are for seconds 7 to 18. Each is one run on a busy machine, without the compiler's profile, and runs differed by a tenth in CPU time.
+
+| | 1,600 at 1,000 packets/s: before | after | 3,200 at 2,000: after | the aim at 3,200 |
+|---|---|---|---|---|
+| longest step: ten largest ingresses; ten busiest hubs, ms | 152; 20 | 15; 24 | 29; 55 | 20; 40 |
+| a large ingress: CPU, s; searches | 1.93; 2,250 | 1.06; 321 | 3.08; 853 | |
+| mean router: CPU, s; control, MB | 0.44; 1.64 | 0.42; 1.68 | 0.67; 2.06 | ; 1.3 |
+| delivered in seconds 7; 8; 10, %. 95 can be | 84; 87; 89 | 92; 94; 88 | 61; 89; 94 | 94 in second 10 |
+| lost in all; reordered, % | 6.3; 4.6 | 5.5; 0.1 | 7.1; 2.4 | |
+| a victim's outage; slowest exclusion, s | 2; 2.86 | 1; 1.42 | 1; 10.4 | 1; 5 |
+| sound things excluded | 0 | 0 | 0 | 0 |
+
+No promise broke, and no hub collapsed. The run at 3,200 took 16 minutes on four cores, and has no twin from before. Its second 10 delivered 93.9%, and the next two 92.6 and 95.5.
+So it misses the aims for steps, control and exclusion. The 10.4 s is s132-c4, which struck first as the sites went dark, last 9.6 s later, and was accused only then. That may be [harm before a failure](bugs/harm-before-a-failure.md).
+Of the other attackers that struck, each stopped within 1.8 s, and a router at the far west had its accusation within 2.8 s. The scenario's `bypass_s` and `settled_loss` need a longer run than this cut.
+
+The budget, the wait before suspecting and the index of parcels were not measured by themselves. Packets refused as `barred` after convictions are now about as large a loss as the blackout's, and rose from 11 to 15 percent-seconds at 1,600 routers; we do not know why.
