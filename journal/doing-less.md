@@ -52,6 +52,17 @@ With pauses of up to 2 s for a third of the time, on 0.004 cores, the old code n
 The rule for silence (cure 1) was not measured apart in the rig. `ALossJudge.PassesOverSilenceInAShortageOnlyWhileItStoodStill` shows it.
 Its test against a dropper that withholds summaries amid a shortage found that this took 62 s, beyond promise 2: the ninth interval waited for five questions of its own. Intervals that are still being asked about now complete the nine.
 
+## Real processes
+
+`--sites 5 --seed 70109 --paused 0.33 --longest 2 --cores 2 --end 35 --duration 60`, on four cores of a busy host. One pair, and the new programs had other changes too.
+
+| | link ends failed | slowest exclusion, s | lost, % | hops 5 to 15 s later, of the first rate | sound things excluded |
+|---|---|---|---|---|---|
+| dcf500b4 | 848 | 16.3 | 39 | 83% | 0 |
+| with the cures | 74 | 5.5 | 46 | 74% | 0 |
+
+So the loss was no better, and one attacker was excluded but not named. A cut that small does not collapse.
+
 ## What is left
 
 - **The first long stall still fails links,** since nothing tells it from a crash: 365 link ends in the kick. Attackers were then excluded only after 17 to 39 s, and the last router sealed 17 s after the pauses. On 0.004 cores the kick still does not end.
