@@ -19,5 +19,6 @@ find_package(SQLite3 REQUIRED)
 pkg_check_modules(systemd REQUIRED IMPORTED_TARGET libsystemd)
 find_package(yaml-cpp REQUIRED)
 pkg_check_modules(httplib REQUIRED IMPORTED_TARGET cpp-httplib)
+pkg_check_modules(crypt REQUIRED IMPORTED_TARGET libcrypt)
 
 find_package(GTest REQUIRED)

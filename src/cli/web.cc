@@ -8,6 +8,7 @@ namespace tallymesh::cli {
 namespace {
 
 void serve(web::ServerOptions options, const Target& target) {
+  web::check_options(options);  // before any router is waited for
   const incident::Mesh mesh = target.whole_mesh();
   incident::Inquiry inquiry(mesh.sample());
   gather(inquiry);
@@ -25,9 +26,19 @@ void add_web(CLI::App& app) {
   command->add_option("--port", options->port, "0 takes any that is free")
       ->check(CLI::Range(0, 65535))
       ->capture_default_str();
-  command->add_option("--bind", options->address, "Whoever can reach this address can read the page")
+  command->add_option("--bind", options->address, "Any but a loopback address needs --tls-cert and --users")
       ->type_name("ADDRESS")
       ->capture_default_str();
+  // An empty name, as from a variable that is not set, must not pass for no option.
+  const auto add_file = [&](const std::string& name, std::string& file, const std::string& purpose) {
+    return command->add_option(name, file, purpose)->type_name("FILE")->check([](const std::string& given) {
+      return given.empty() ? "name the file" : "";
+    });
+  };
+  add_file("--users", options->users, "Ask for a login: lines of NAME:HASH, as `htpasswd -B` writes them");
+  auto* certificate =
+      add_file("--tls-cert", options->tls_certificate, "Serve HTTPS with this certificate chain, in PEM");
+  add_file("--tls-key", options->tls_key, "Its private key, unless that is in the same file")->needs(certificate);
   command->callback([options, target = add_target(*command)] { serve(*options, *target); });
 }
 

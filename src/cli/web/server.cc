@@ -1,10 +1,11 @@
 #include <fmt/core.h>
 #include <httplib.h>
-#include <poll.h>
 
 #include <mutex>
 #include <regex>
 
+#include "cli/web/connection.h"
+#include "cli/web/logins.h"
 #include "cli/web/page.h"
 #include "cli/web/view.h"
 #include "operator/bad_input.h"
@@ -16,50 +17,29 @@ namespace {
 constexpr std::chrono::milliseconds kFreshFor{500};
 constexpr std::chrono::milliseconds kTimeForEachRouter{3};  // so 3,200 are asked about every ten seconds
 
-constexpr size_t kLongestRequest = 16384;
-constexpr std::chrono::milliseconds kPatience{5000};  // for all of a request, and for each part of the answer
-
-// One request, of which nothing is read that comes too late or makes it too long.
-class BoundedStream : public httplib::Stream {
- public:
-  explicit BoundedStream(socket_t socket) : socket_(socket) {}
-
-  bool is_readable() const override {
-    return left_ > 0 && is_ready(POLLIN, std::chrono::duration_cast<std::chrono::milliseconds>(
-                                             deadline_ - std::chrono::steady_clock::now()));
-  }
-  bool is_writable() const override { return is_ready(POLLOUT, kPatience); }
-  ssize_t read(char* into, size_t size) override {
-    const ssize_t got = is_readable() ? ::recv(socket_, into, std::min(size, left_), 0) : -1;
-    left_ -= std::max<ssize_t>(got, 0);
-    return got;
-  }
-  ssize_t write(const char* from, size_t size) override {
-    return is_writable() ? ::send(socket_, from, size, MSG_NOSIGNAL) : -1;
-  }
-  void get_remote_ip_and_port(std::string& /*ip*/, int& /*port*/) const override {}
-  void get_local_ip_and_port(std::string& /*ip*/, int& /*port*/) const override {}
-  socket_t socket() const override { return socket_; }
-
- private:
-  bool is_ready(short events, std::chrono::milliseconds patience) const {
-    pollfd wanted{socket_, events};
-    return patience.count() > 0 && ::poll(&wanted, 1, static_cast<int>(patience.count())) > 0;
-  }
-
-  socket_t socket_;
-  size_t left_ = kLongestRequest;
-  std::chrono::steady_clock::time_point deadline_ = std::chrono::steady_clock::now() + kPatience;
-};
+// A client that says nothing holds one for 5 s.
+constexpr size_t kServerThreads = 64;
 
 // The library's own would keep headers without end, and a copy of the page for each range that is asked for.
 class Server : public httplib::Server {
+ public:
+  explicit Server(const ServerOptions& options) {
+    new_task_queue = [] { return new httplib::ThreadPool(kServerThreads); };  // NOLINT: the library owns it
+    if (options.tls_certificate.empty()) return;
+    identity_.emplace(options.tls_certificate, options.tls_key.empty() ? options.tls_certificate : options.tls_key);
+  }
+
+ private:
   bool process_and_close_socket(socket_t socket) override {
     const Descriptor owner(socket);
-    BoundedStream stream(socket);
+    TlsSession session = identity_ ? identity_->new_session() : nullptr;
+    if (identity_ && !session) return false;
+    Connection connection(socket, std::move(session));
     bool is_closed = false;
-    return process_request(stream, true, is_closed, [](httplib::Request& request) { request.ranges.clear(); });
+    return process_request(connection, true, is_closed, [](httplib::Request& request) { request.ranges.clear(); });
   }
+
+  std::optional<ServerIdentity> identity_;
 };
 
 class LiveView {
@@ -108,14 +88,30 @@ bool is_loopback(const std::string& host) {
   return host.size() < 64 && std::regex_match(host, loopback);
 }
 
-// Any web site could point a name of its own at 127.0.0.1 and so read this page, were the Host header not checked.
-void refuse_foreign_hosts(httplib::Server& server) {
-  server.set_pre_routing_handler([](const httplib::Request& request, httplib::Response& response) {
-    if (is_loopback(request.get_header_value("Host"))) return httplib::Server::HandlerResponse::Unhandled;
-    response.status = 403;
-    response.set_content("This page is served to localhost only.\n", "text/plain");
-    return httplib::Server::HandlerResponse::Handled;
-  });
+using Routing = httplib::Server::HandlerResponse;
+
+Routing refuse(httplib::Response& response, int status, const char* why) {
+  response.status = status;
+  response.set_content(why, "text/plain");
+  return Routing::Handled;
+}
+
+// Any web site could point a name of its own at 127.0.0.1 and so read this page, were the Host header not checked. A
+// browser gives that name no password, so with a login any name will do, such as a proxy's.
+Routing refuse_foreign_hosts(const httplib::Request& request, httplib::Response& response) {
+  if (is_loopback(request.get_header_value("Host"))) return Routing::Unhandled;
+  return refuse(response, 403, "Without a login, this page is served to localhost only.\n");
+}
+
+Routing refuse_strangers(Logins& logins, const httplib::Request& request, httplib::Response& response) try {
+  const Logins::Outcome outcome = logins.check(request.get_header_value("Authorization"));
+  if (outcome == Logins::Outcome::kAdmitted) return Routing::Unhandled;
+  if (outcome == Logins::Outcome::kBusy) return refuse(response, 429, "Too many logins are tried. Try again.\n");
+  response.set_header("WWW-Authenticate", R"(Basic realm="Tallymesh", charset="UTF-8")");
+  return refuse(response, 401, "This page needs a login.\n");
+} catch (const std::exception& error) {
+  fmt::print(stderr, "tally: nobody can log in: {}\n", error.what());
+  return refuse(response, 503, "Nobody can log in. The server's log says why.\n");
 }
 
 int bind(httplib::Server& server, const ServerOptions& options) {
@@ -136,13 +132,29 @@ int bind(httplib::Server& server, const ServerOptions& options) {
 
 }  // namespace
 
+void check_options(const ServerOptions& options) {
+  if (!is_loopback(options.address) && (options.users.empty() || options.tls_certificate.empty())) {
+    throw BadInput(fmt::format(
+        "other hosts could read the page at '{}'; give it both --tls-cert and --users, or leave --bind at 127.0.0.1",
+        options.address));
+  }
+  if (!options.users.empty()) const Logins readable(options.users);
+  const Server sound(options);
+}
+
 void serve(incident::Mesh mesh, const ServerOptions& options, const std::function<void(std::string)>& on_listening) {
+  check_options(options);
   LiveView view(std::move(mesh), options.title);
-  Server server;
+  std::optional<Logins> logins;
+  if (!options.users.empty()) logins.emplace(options.users);
+  Server server(options);
   server.set_payload_max_length(0);
+  server.set_tcp_nodelay(true);  // an answer is several writes
   server.set_default_headers(
       {{"Cache-Control", "no-store"}, {"X-Content-Type-Options", "nosniff"}, {"X-Frame-Options", "DENY"}});
-  if (is_loopback(options.address)) refuse_foreign_hosts(server);
+  server.set_pre_routing_handler([&](const httplib::Request& request, httplib::Response& response) {
+    return logins ? refuse_strangers(*logins, request, response) : refuse_foreign_hosts(request, response);
+  });
   // With a charset the library does not compress, which would take it a second a page.
   server.Get("/", [&](const httplib::Request&, httplib::Response& response) {
     response.set_content(page_showing(view.get()), "text/html; charset=utf-8");
@@ -152,7 +164,8 @@ void serve(incident::Mesh mesh, const ServerOptions& options, const std::functio
   });
   const int port = bind(server, options);
   const bool ipv6 = options.address.find(':') != std::string::npos;
-  on_listening(fmt::format("http://{}:{}/", ipv6 ? "[" + options.address + "]" : options.address, port));
+  on_listening(fmt::format("{}://{}:{}/", options.tls_certificate.empty() ? "http" : "https",
+                           ipv6 ? "[" + options.address + "]" : options.address, port));
   server.listen_after_bind();
 }
 

@@ -12,7 +12,9 @@ function useView() {
     const refresh = async () => {
       const overdue = setTimeout(() => setStale(why => why ?? 'has stopped answering, or waits for routers'), PERIODS_UNTIL_STALE * period);
       try {
-        setView(await (await fetch('view.json', {signal: AbortSignal.timeout(30 * REFRESH_MS)})).json());
+        // A browser fetches no address that holds a password, as the page's own may.
+        const address = new URL('view.json', location.origin + location.pathname);
+        setView(await (await fetch(address, {signal: AbortSignal.timeout(30 * REFRESH_MS)})).json());
         setStale(null);
       } catch {
         setStale('has stopped answering');
