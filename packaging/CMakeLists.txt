@@ -13,7 +13,9 @@ install(FILES completion.bash DESTINATION share/bash-completion/completions RENA
 install(FILES alerts.yaml dashboard.json DESTINATION share/tallymesh)
 
 set(docs share/doc/tallymesh)
-install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs/ DESTINATION ${docs} FILES_MATCHING PATTERN *.md)
+install(CODE "
+  execute_process(COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/install-manual \"\$ENV{DESTDIR}\${CMAKE_INSTALL_PREFIX}/${docs}\"
+                  COMMAND_ERROR_IS_FATAL ANY)")
 install(FILES tallyd.yaml DESTINATION ${docs}/examples)
 install(FILES debian/copyright DESTINATION ${docs})
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/src/cli/page/third_party/ DESTINATION ${docs}/licenses FILES_MATCHING PATTERN LICENSE.*)

@@ -112,6 +112,15 @@ def test_the_package_holds_the_manuals_and_no_attacker(package):
     assert "tallyd-lab" not in contents and "tally-lab" not in contents
 
 
+def test_the_installed_manual_has_the_known_issues_and_no_dead_link(tmp_path, package):
+    output("dpkg-deb", "--extract", package, tmp_path)
+    manual = tmp_path / "usr/share/doc/tallymesh"
+    assert subprocess.run([ROOT / "scripts/check-links", manual]).returncode == 0
+    assert {page.name for page in manual.glob("*.md")} > {page.name for page in (ROOT / "docs").glob("*.md")}
+    assert "](known-issues.md)" in (manual / "limits.md").read_text()
+    assert "](mesh-file.md)" in (manual / "operating.md").read_text()
+
+
 @needs_root
 def test_the_packages_alone_give_an_ordinary_user_the_demo_and_the_drill(tmp_path, package):
     (tmp_path / "scratch").mkdir()
