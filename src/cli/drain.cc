@@ -24,6 +24,7 @@ struct DrainRequest {
   bool undo = false;
   bool keep = false;
   bool wait = false;
+  bool json = false;
   uint32_t timeout_s = 30;
 };
 
@@ -68,11 +69,26 @@ bool enough_neighbors_store_it(const incident::Contact& router) {
   return false;
 }
 
-ExitStatus await_quiet(const incident::Contact& router, const DrainRequest& request) {
-  if (traffic_leaves(router, request)) return print_line("The traffic has left."), kSuccess;
-  print_warning(fmt::format("traffic still crosses it after {}, and may have no other way; it stays drained",
-                            duration_text(request.timeout_s)));
-  return kCheckFailed;
+void print_drain(const std::string& router, const DrainRequest& request) {
+  const bool is_link = !request.neighbor.empty();
+  const std::string subject = is_link ? fmt::format("The link {} - {}", router, request.neighbor) : router;
+  if (request.undo) {
+    print_line(subject + (is_link ? " is no longer drained at this end." : " carries transit traffic again."));
+  } else {
+    print_line(fmt::format("{} is drained: {}traffic is leaving it. To undo: tally drain {}{} --undo", subject,
+                           is_link ? "" : "transit ", router, is_link ? " --link " + request.neighbor : ""));
+  }
+  std::fflush(stdout);
+}
+
+bool await_quiet(const incident::Contact& router, const DrainRequest& request) {
+  const bool has_left = traffic_leaves(router, request);
+  if (has_left && !request.json) print_line("The traffic has left.");
+  if (!has_left) {
+    print_warning(fmt::format("traffic still crosses it after {}, and may have no other way; it stays drained",
+                              duration_text(request.timeout_s)));
+  }
+  return has_left;
 }
 
 ExitStatus drain(const DrainRequest& request, const Target& target) {
@@ -80,21 +96,23 @@ ExitStatus drain(const DrainRequest& request, const Target& target) {
   if (request.router.empty() && mesh.contacts().size() != 1) throw BadInput("name the router: tally drain ROUTER");
   const incident::Contact& router = request.router.empty() ? mesh.contacts()[0] : mesh.contact(request.router);
   give_drain(router, request);
+  if (!request.json) print_drain(router.name, request);
   const bool is_link = !request.neighbor.empty();
-  const std::string subject = is_link ? fmt::format("The link {} - {}", router.name, request.neighbor) : router.name;
-  if (request.undo) {
-    print_line(subject + (is_link ? " is no longer drained at this end." : " carries transit traffic again."));
-  } else {
-    print_line(fmt::format("{} is drained: {}traffic is leaving it. To undo: tally drain {}{} --undo", subject,
-                           is_link ? "" : "transit ", router.name, is_link ? " --link " + request.neighbor : ""));
-  }
-  std::fflush(stdout);
-  const ExitStatus status = request.wait ? await_quiet(router, request) : kSuccess;
   const bool lasts = request.keep || request.undo || is_link;
-  if (!lasts || enough_neighbors_store_it(router)) return status;
-  print_warning(
-      fmt::format("too few neighbours have stored this yet, so it could be lost with the disk of {}", router.name));
-  return status == kSuccess ? kRunFailed : status;
+  const bool still_crosses = request.wait && !await_quiet(router, request);
+  const bool may_be_lost = lasts && !enough_neighbors_store_it(router);
+  if (may_be_lost) {
+    print_warning(
+        fmt::format("too few neighbours have stored this yet, so it could be lost with the disk of {}", router.name));
+  }
+  if (request.json) {
+    print_json({{"router", router.name},
+                {"link", is_link ? Json(request.neighbor) : Json()},
+                {"drained", !request.undo},
+                {"traffic_has_left", request.wait ? Json(!still_crosses) : Json()},
+                {"stored_by_neighbors", lasts ? Json(!may_be_lost) : Json()}});
+  }
+  return still_crosses ? kCheckFailed : may_be_lost ? kRunFailed : kSuccess;
 }
 
 }  // namespace
@@ -111,6 +129,7 @@ void add_drain_command(CLI::App& app, int& status) {
   command->add_flag("--keep", request->keep, "Stay drained through restarts, until --undo")->excludes(undo);
   auto* wait = command->add_flag("--wait", request->wait, "Return once the traffic has left; status 1 if it does not");
   add_duration(*command, "--timeout", request->timeout_s, "For --wait [30s]")->needs(wait->excludes(undo));
+  command->add_flag("--json", request->json, "Print JSON");
   command->callback([request, &status, target = add_target(*command)] { status = drain(*request, *target); });
 }
 

@@ -92,11 +92,26 @@ uint64_t rank_held_by(const incident::Contact& router, const pb::Order& order, c
   return highest;
 }
 
-void report_answers(const incident::Answers& all, const pb::Order& order, const incident::Mesh& mesh) {
+Json order_json(const pb::Order& order, const incident::Answers& all, const Json& file = Json()) {
+  return {{"kind", order.kind() == pb::Order::CLEAR ? "clear" : "avoid"},
+          {"routers", incident::names_of(order.names())},
+          {"issued", static_cast<double>(order.issued_ms()) / 1000},
+          {"lasts_s", order.lasts_s()},
+          {"reason", order.reason()},
+          {"file", file},
+          {"taken_by", all.routers()},
+          {"silent", all.silent}};
+}
+
+void report_answers(const incident::Answers& all, const pb::Order& order, const incident::Mesh& mesh, bool as_json) {
   if (all.answers.empty()) throw ControlError("no router confirmed the order: " + all.silent.at(0).why);
-  print_line(
-      fmt::format("{} of {} routers took the order, and pass it on.", all.answers.size(), mesh.contacts().size()));
-  print_line(effect_of(order));
+  if (as_json) {
+    print_json(order_json(order, all));
+  } else {
+    print_line(
+        fmt::format("{} of {} routers took the order, and pass it on.", all.answers.size(), mesh.contacts().size()));
+    print_line(effect_of(order));
+  }
   std::fflush(stdout);
   report_silence(all.silent, all.answers.size());
   if (order.kind() == pb::Order::CLEAR) warn_of_blame(order, mesh.only({all.answers[0].router}));
@@ -164,9 +179,10 @@ void give_order(const OrderRequest& request, const Target& target) {
   }();
   if (request.out.empty()) {
     const incident::Mesh mesh = target.whole_mesh(keys);
-    return report_answers(offer_as_the_latest(envelope, order, mesh, keys, key), order, mesh);
+    return report_answers(offer_as_the_latest(envelope, order, mesh, keys, key), order, mesh, target.json);
   }
   write_signed(std::filesystem::absolute(request.out), envelope, /*durable=*/true);
+  if (target.json) return print_json(order_json(order, {}, request.out));
   print_line(fmt::format("Wrote {0}. Hand it to any router with: tally order {0}", request.out));
 }
 
@@ -175,7 +191,7 @@ void hand_file_over(const std::string& file, const Target& target) {
   const auto order = wire::peek<pb::Order>(envelope);
   if (!order || order->names().empty()) throw BadInput(file, "this is not an order; `tally avoid --out` writes one");
   const incident::Mesh mesh = target.whole_mesh();
-  report_answers(offer(envelope, mesh), *order, mesh);
+  report_answers(offer(envelope, mesh), *order, mesh, target.json);
 }
 
 std::shared_ptr<OrderRequest> add_order_options(CLI::App& command, OrderRequest defaults) {
@@ -187,7 +203,7 @@ std::shared_ptr<OrderRequest> add_order_options(CLI::App& command, OrderRequest 
       ->envname("TALLY_KEYS");
   command.add_option("-o,--out", request->out, "Only sign it, for `tally order`")->type_name("FILE");
   command.add_option("--rank", request->rank_ms, "With --out, if `tally order` has asked for it")->type_name("N");
-  command.callback([request, target = add_target(command)] { give_order(*request, *target); });
+  command.callback([request, target = add_target_and_json(command)] { give_order(*request, *target); });
   return request;
 }
 
@@ -209,7 +225,7 @@ void add_order_commands(CLI::App& app, int& /*status*/) {
       add_command(app, "order", "Hand over an order that was signed elsewhere", "tally order denver.order");
   auto file = std::make_shared<std::string>();
   order->add_option("FILE", *file, "From `tally avoid --out` or `tally clear --out`")->required();
-  order->callback([file, target = add_target(*order)] { hand_file_over(*file, *target); });
+  order->callback([file, target = add_target_and_json(*order)] { hand_file_over(*file, *target); });
 }
 
 }  // namespace tallymesh::cli

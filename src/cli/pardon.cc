@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include "cli/commands.h"
+#include "cli/handover.h"
 #include "cli/held_signatures.h"
 #include "cli/incident/confirmation.h"
 #include "cli/incident/lapses.h"
@@ -39,6 +40,7 @@ struct PardonRequest {
   // more than that. See journal/bugs/stale-pardon.md.
   bool despite_partition = false;
   bool has_new_terms = false;
+  bool json = false;
 };
 
 // A router whose clock stood still during a pause cannot know how old its verdicts are. Its neighbours can tell it.
@@ -105,10 +107,9 @@ void report_fallen(const pb::Signed& pardon, const incident::Names& given_up, co
                   incident::in_words(fallen), uphold));
 }
 
-// One correct router would do, as it floods the pardon. Handing it to all of them also reaches across a split. Returns
-// a sentence on how many took it.
-std::string hand_to_all(const pb::Signed& pardon, const fs::path& file, const incident::Mesh& mesh) {
-  const incident::Answers all = mesh.ask([&](const incident::Contact& router) {
+// One correct router would do, as it floods the pardon. Handing it to all of them also reaches across a split.
+incident::Answers hand_to_all(const pb::Signed& pardon, const fs::path& file, const incident::Mesh& mesh) {
+  incident::Answers all = mesh.ask([&](const incident::Contact& router) {
     router.client.pardon(pardon);
     return Json();
   });
@@ -116,7 +117,7 @@ std::string hand_to_all(const pb::Signed& pardon, const fs::path& file, const in
     throw ControlError(fmt::format("no router confirmed the pardon ({}); try again with `tally pardon --file {}`",
                                    all.silent.at(0).why, file.string()));
   }
-  return fmt::format("{} of {} routers took the pardon, and pass it on.", all.answers.size(), mesh.contacts().size());
+  return all;
 }
 
 // Even across a partition that the operator knows of, it takes time to reach the routers on this side.
@@ -137,13 +138,15 @@ void require_all_reached(const incident::Names& not_reached, const std::string& 
       incident::in_words(not_reached, not_reached.size()), meaning, file.string()));
 }
 
-// `shown` are the pardons that the routers had before. `next_steps` are printed once they have this one.
+// `shown` are the pardons that the routers had before. `done` has what only its signer knows.
 void submit(const pb::Signed& pardon, const fs::path& file, const PardonRequest& request, const incident::Mesh& mesh,
-            const incident::Accounts& before, const verdict::Records& shown, const incident::Names& next_steps = {}) {
+            const incident::Accounts& before, const verdict::Records& shown, Handover done = {}) {
   const pb::Pardon terms = wire::peek<pb::Pardon>(pardon).value();
   const std::set<std::string> forerunners = forerunners_of(terms, shown);
   const bool was_known = !forerunners.empty();
-  const std::string takers = hand_to_all(pardon, file, mesh);
+  std::tie(done.router, done.generation, done.file, done.was_known) =
+      std::tuple(terms.name(), terms.generation(), file, was_known);
+  done.answers = hand_to_all(pardon, file, mesh);
   incident::Inquiry afterwards(mesh);
   const incident::Accounts& accounts = afterwards.gather();
   for (const Story& story : blame_on(terms.name(), accounts)) {
@@ -172,20 +175,15 @@ void submit(const pb::Signed& pardon, const fs::path& file, const PardonRequest&
         "later stays alive; if you meant such a one, sign a new pardon",
         terms.name(), file.string(), terms.generation()));
   }
-  const incident::Names not_reached = routers_not_reached(pardon, mesh, accounts);
-  if (was_known) {
-    print_line(fmt::format(
-        "{} was handed over before, and changes nothing now: any key of {} of generation {} or later stays alive.",
-        file.string(), terms.name(), terms.generation()));
-  } else {
-    print_line(fmt::format("{} is pardoned: {}its old key is dead, and so is all evidence that names it. {}",
-                           terms.name(), not_reached.empty() ? "" : "where that has arrived, ", takers));
+  done.not_reached = routers_not_reached(pardon, mesh, accounts);
+  request.json ? print_json(done.json()) : print_handover(done);
+  if (!was_known) {
     for (const incident::Lapse& lapse : incident::lapses_in(accounts))
       print_warning(lapse.warning() + " " + lapse.advice());
     report_fallen(pardon, request.lift, shown, before, accounts);
   }
-  std::ranges::for_each(next_steps, print_line);
-  require_all_reached(not_reached, "there the old key of " + terms.name() + " may still live", file);
+  if (!request.json) print_next_steps(done);
+  require_all_reached(done.not_reached, "there the old key of " + terms.name() + " may still live", file);
 }
 
 // Of the key of `router` that the verdict is against. A pardon cannot be taken back, so it rests on no router's word.
@@ -290,19 +288,19 @@ void pardon_deployed(const PardonRequest& request, incident::Mesh mesh, const in
     ruling.upheld[name] = generation_blamed(story, name, mesh, accounts);
   }
   const Replacement replacement = replace_key(request.keys, request.router, ruling, request.new_key);
-  incident::Names next_steps;
-  if (!names.empty()) next_steps.push_back("It upholds the conviction of " + incident::in_words(names) + ".");
-  next_steps.push_back(fmt::format("It rejoins with its new key: copy the files in {} to it, and restart tallyd there.",
-                                   replacement.router_folder.string()));
-  submit(replacement.pardon, replacement.pardon_file, request, mesh, accounts, shown, next_steps);
+  submit(replacement.pardon, replacement.pardon_file, request, mesh, accounts, shown,
+         {.upheld = names, .router_folder = replacement.router_folder});
 }
 
 // No conviction can fall by a pardon that kills no key, so no router need be in touch but one that takes it.
-void hand_over_ruling(const fs::path& file, const incident::Mesh& mesh) {
+void hand_over_ruling(const fs::path& file, const PardonRequest& request, const incident::Mesh& mesh) {
   const pb::Signed ruling = read_signed(file);
-  print_line(hand_to_all(ruling, file, mesh) + " It kills no key, and only upholds or lifts.");
+  Handover done{.file = file, .answers = hand_to_all(ruling, file, mesh)};
+  if (!request.json) print_line(takers_text(done.answers) + " It kills no key, and only upholds or lifts.");
   incident::Inquiry afterwards(mesh);
-  require_all_reached(routers_not_reached(ruling, mesh, afterwards.gather()), "there it may not count yet", file);
+  done.not_reached = routers_not_reached(ruling, mesh, afterwards.gather());
+  if (request.json) print_json(done.json());
+  require_all_reached(done.not_reached, "there it may not count yet", file);
 }
 
 void rule_on_convictions(const PardonRequest& request, const Target& target) {
@@ -310,7 +308,7 @@ void rule_on_convictions(const PardonRequest& request, const Target& target) {
   require_keys(keys);
   confirm_rotation(keys, target, request.despite_partition);
   incident::Inquiry inquiry(target.whole_mesh(keys));
-  hand_over_ruling(sign_ruling(keys, ruling_in(request, keys, gather(inquiry))), inquiry.mesh());
+  hand_over_ruling(sign_ruling(keys, ruling_in(request, keys, gather(inquiry))), request, inquiry.mesh());
 }
 
 // Whoever signed it asked no router, and the mesh may have convicted others since.
@@ -320,7 +318,7 @@ void hand_over(const PardonRequest& request, const Target& target) {
   if (!terms) throw BadInput(request.file, "this is not a pardon; `tally pardon ROUTER` writes one");
   incident::Mesh mesh = target.whole_mesh(request.keys);
   if (!request.keys.empty()) mesh.set_operator_key(fs::path(request.keys) / "operator.pub");
-  if (terms->generation() == 0) return hand_over_ruling(request.file, mesh);
+  if (terms->generation() == 0) return hand_over_ruling(request.file, request, mesh);
   incident::Inquiry inquiry(mesh);
   const incident::Accounts& accounts = gather_afresh(inquiry, request, request.despite_partition);
   const verdict::Records shown = incident::pardons_shown_by(mesh, accounts.scrutiny->key);
@@ -373,6 +371,7 @@ void pardon(const PardonRequest& request, const Target& target) {
     throw BadInput("in a lab, give --uphold in a command of its own, with no router to pardon");
   require_proven(request.router, accounts);
   do_in_lab(target.lab_folder(), Json{{"pardon", {request.router}}}.dump());
+  if (request.json) return print_json(Handover{request.router}.json());
   print_line(request.router + " is pardoned, and restarts with a new key.");
 }
 
@@ -406,6 +405,7 @@ void add_pardon_commands(CLI::App& app, int& /*status*/) {
   command
       ->add_flag("--new-terms", request->has_new_terms, "Even if the new key has other links or prefixes than the old")
       ->needs("--file");
+  command->add_flag("--json", request->json, "Print JSON");
   command->callback([request, target = add_target(*command)] { pardon(*request, *target); });
 }
 

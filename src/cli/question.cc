@@ -91,12 +91,17 @@ Question::Question(CLI::App& command, Options options, int& status) : target_(ad
 
 bool Question::wants_json() const { return target_->json; }
 
+const std::string& Question::only_router() const { return target_->router; }
+
 void Question::answer(const Needs& needs, const Compose& compose, const std::string& router) const {
   const bool is_of_links = needs.signed_for == Needs::Signed::kLinks;
   const Briefing::Of subject = is_of_links                                  ? Briefing::Of::kLinks
                                : needs.signed_for == Needs::Signed::kOrders ? Briefing::Of::kVerdictsAndOrders
                                                                             : Briefing::Of::kVerdicts;
-  Briefing briefing(target_->mesh(router), subject, needs.scope);
+  Target target = *target_;
+  target.keys = needs.keys;
+  if (!target.names_routers()) target.mesh_file = needs.mesh_file;
+  Briefing briefing(target.mesh(router), subject, needs.scope);
   const incident::Mesh& mesh = briefing.mesh();
   if (needs.scope.detail != incident::Statuses::With::kNoMore && mesh.contacts().size() > kMostRoutersToList)
     throw std::invalid_argument("so many routers could give millions of rows; name one with --router");

@@ -21,6 +21,8 @@ struct Needs {
   bool compares = false;        // so a router that may be behind has given no answer
   // One more question for each router that is believed. If it throws, that router has given no answer.
   std::function<Json(const incident::Contact&)> follow_up;
+  std::string mesh_file;  // its routers are asked, unless options or the environment name others
+  std::string keys;       // a folder with the operator's key, in place of the one at hand
 };
 
 struct Heard {
@@ -53,6 +55,8 @@ class Question {
   // From the records of a finished run.
   void answer_from(const std::filesystem::path& run_folder, const Compose& compose) const;
   bool wants_json() const;
+  // That of --router, or empty.
+  const std::string& only_router() const;
 
  private:
   friend class StandingQuestion;

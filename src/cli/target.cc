@@ -42,6 +42,11 @@ incident::Mesh as_noc(const fs::path& mesh_file, const std::string& given_key, c
 
 }  // namespace
 
+bool Target::names_routers() const {
+  return !lab.empty() || !sockets.empty() || !noc_mesh_file().empty() || !environment("TALLY_SOCKET").empty() ||
+         !environment("TALLY_LAB").empty();
+}
+
 fs::path Target::noc_mesh_file() const {
   if (!mesh_file.empty()) return mesh_file;
   return lab.empty() && sockets.empty() && environment("TALLY_SOCKET").empty() ? environment("TALLY_MESH") : "";
@@ -59,14 +64,14 @@ fs::path Target::lab_folder() const {
       "--mesh");
 }
 
-incident::Mesh Target::reach(const fs::path& keys) const {
+incident::Mesh Target::reach(const fs::path& key_folder) const {
   const fs::path folder = lab_folder();
   if (!folder.empty() && has_ended(folder)) {
     throw Unreachable(
         fmt::format("the lab in {0} has ended; `tally explain --run {0}` reads its records", folder.string()));
   }
-  auto mesh = !noc_mesh_file().empty() ? as_noc(noc_mesh_file(), noc_key, keys)
-              : folder.empty()         ? incident::Mesh::of_sockets(socket_paths(sockets), keys)
+  auto mesh = !noc_mesh_file().empty() ? as_noc(noc_mesh_file(), noc_key, key_folder)
+              : folder.empty()         ? incident::Mesh::of_sockets(socket_paths(sockets), key_folder)
                                        : incident::Mesh::of_lab(folder);
   if (!lab.empty()) mesh.options = " --lab " + lab;
   if (!mesh_file.empty()) mesh.options = " --mesh " + mesh_file;
@@ -75,8 +80,8 @@ incident::Mesh Target::reach(const fs::path& keys) const {
   return mesh;
 }
 
-incident::Mesh Target::whole_mesh(const fs::path& keys) const {
-  incident::Mesh mesh = reach(keys);
+incident::Mesh Target::whole_mesh(const fs::path& folder) const {
+  incident::Mesh mesh = reach(folder);
   for (const std::string& clash : mesh.clashes()) print_warning(clash);
   for (const std::string& impostor : mesh.impostors()) print_warning(impostor);
   return mesh;
@@ -84,7 +89,7 @@ incident::Mesh Target::whole_mesh(const fs::path& keys) const {
 
 incident::Mesh Target::mesh(const std::string& only) const {
   const std::string& name = only.empty() ? router : only;
-  return name.empty() ? reach({}) : reach({}).only({name});
+  return name.empty() ? reach(keys) : reach(keys).only({name});
 }
 
 std::shared_ptr<Target> add_target(CLI::App& command) {
@@ -104,6 +109,12 @@ std::shared_ptr<Target> add_target(CLI::App& command) {
       .add_option("--noc-key", target->noc_key, "This host's private key, for --mesh [noc.key beside the mesh file]")
       ->type_name("FILE")
       ->envname("TALLY_NOC_KEY");
+  return target;
+}
+
+std::shared_ptr<Target> add_target_and_json(CLI::App& command) {
+  auto target = add_target(command);
+  command.add_flag("--json", target->json, "Print JSON");
   return target;
 }
 

@@ -15,23 +15,27 @@ struct Target {
   std::vector<std::string> sockets;
   std::string mesh_file;
   std::string noc_key;
+  std::string keys;  // for mesh(): a folder with the operator's key, if the command was given one
   bool json = false;
 
+  // By an option or the environment.
+  bool names_routers() const;
   // Empty unless the routers are asked as by a NOC.
   std::filesystem::path noc_mesh_file() const;
   // Empty unless the routers are a lab's. Throws BadInput if there is nothing to talk to.
   std::filesystem::path lab_folder() const;
-  // `keys` is a folder with the operator's key, if the command was given one.
-  incident::Mesh whole_mesh(const std::filesystem::path& keys = {}) const;
+  // `folder` has the operator's key, if the command was given one.
+  incident::Mesh whole_mesh(const std::filesystem::path& folder = {}) const;
   // For a Question, which gives the warnings itself: the same, or only this router or --router.
   incident::Mesh mesh(const std::string& only = "") const;
 
  private:
-  incident::Mesh reach(const std::filesystem::path& keys) const;
+  incident::Mesh reach(const std::filesystem::path& key_folder) const;
 };
 
 // Adds --lab, --socket, --mesh and --noc-key.
 std::shared_ptr<Target> add_target(CLI::App& command);
+std::shared_ptr<Target> add_target_and_json(CLI::App& command);
 
 // Throws if no router answered.
 void require_an_answer(const std::vector<incident::Silence>& silent, size_t answered);

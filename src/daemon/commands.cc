@@ -6,6 +6,7 @@
 
 #include "base/codec.h"
 #include "operator/key_files.h"
+#include "operator/running_files.h"
 #include "operator/status_parts.h"
 #include "operator/yaml.h"
 #include "wire/certificate.h"
@@ -118,6 +119,8 @@ Json credentials(const CommandTarget& target, const Json& /*request*/) {
           {"namesakes", hex(target.router.namesakes())}};
 }
 
+Json running_files(const CommandTarget& target, const Json& /*request*/) { return describe_files(target.config); }
+
 Json operators_words(const CommandTarget& target, const Json& /*request*/) {
   const wire::OperatorsWords words = target.router.operators_words();
   return {{"key", to_hex(words.key)},
@@ -220,6 +223,7 @@ constexpr Command kCommands[] = {
     {"canvass", CommandKind::kQuestion, canvass},
     {"certificates", CommandKind::kQuestion, certificates},
     {"declarations", CommandKind::kQuestion, declarations},
+    {"files", CommandKind::kQuestion, running_files},
 };
 
 bool is_of_kind(const std::string& name, CommandKind kind) {
@@ -245,6 +249,7 @@ std::function<Json()> answer_question(const CommandTarget& target, const Json& r
   if (!is_of_kind(wanted, CommandKind::kQuestion))
     throw BadInput("the NOC's listener is read-only; '" + wanted + "' needs the router's own control socket");
   if (wanted == "status") return gather_status(target, request);
+  if (wanted == "files") return [config = target.config] { return describe_files(config); };  // it may have many routes
   return [answer = std::make_shared<Json>(run_command(target, request))] { return std::move(*answer); };
 }
 

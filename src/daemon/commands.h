@@ -5,6 +5,7 @@
 
 #include "daemon/event_log.h"
 #include "daemon/process.h"
+#include "operator/daemon_config.h"
 #include "router/router.h"
 
 namespace tallymesh {
@@ -12,6 +13,7 @@ namespace tallymesh {
 struct CommandTarget {
   Router& router;
   const EventLog& events;
+  const DaemonConfig& config;
   std::function<ProcessStatus()> process;
 };
 

@@ -24,7 +24,8 @@ void Daemon::Loop::on_command(const Json& request, const ControlServer::Reply& r
     return failed_check.empty() ? reload(reply) : end_reload(reply, failed_check);
   }
   if (request.at("command") == "customer") return customers_.answer(request, reply);
-  if (request.at("command") == "status" && request.value("full", false)) return reply_with_map(request, reply);
+  if (request.at("command") == "files" || (request.at("command") == "status" && request.value("full", false)))
+    return reply_with_map(request, reply);
   const Json answer = run_command(command_target(), request);
   changes_the_router(request) ? reply_when_stored(reply) : reply(answer);
 }
@@ -37,7 +38,7 @@ void Daemon::Loop::reply_with_map(const Json& request, const ControlServer::Repl
 
 CommandTarget Daemon::Loop::command_target() {
   date_events();
-  return {*router_, *events_, [this] { return process(); }};
+  return {*router_, *events_, config_, [this] { return process(); }};
 }
 
 // A port that is taken must not keep the router from forwarding. Each reload tries it again.

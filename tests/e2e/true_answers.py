@@ -119,6 +119,11 @@ def agree(at: Place, reply: Json) -> None:
     assert reply["agree"] == (reply["exit"] == 0) == is_so
 
 
+def diff(at: Place, reply: Json) -> None:
+    assert at.believed() & at.mesh.awake == set(at.mesh.names)
+    assert (reply["exit"], reply["equal"]) == (0, sorted(at.mesh.names))
+
+
 def evidence(at: Place, reply: Json) -> None:
     assert (len(reply["files"]), reply["exit"]) == (len(at.mesh.convicts), 0 if at.mesh.convicts else 2)
     for name, file in zip(sorted(at.mesh.convicts), reply["files"]):
@@ -152,4 +157,4 @@ OF_EACH_ROUTER: dict[str, Check] = {
     "show status": status, "show neighbors": neighbors, "show routes": routes, "show segments": segments,
     "show protected": protected, "show drops": drops, "path": path}
 CUSTOMER = "explain --customer acme --since 1s"
-CHECKS = {**OF_THE_MESH, **OF_EACH_ROUTER, CUSTOMER: customer}
+CHECKS = {**OF_THE_MESH, **OF_EACH_ROUTER, CUSTOMER: customer, "diff": diff}

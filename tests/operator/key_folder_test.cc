@@ -73,12 +73,12 @@ class TheOperatorsFolder : public testing::Test {
 };
 
 TEST_F(TheOperatorsFolder, IsLeftAloneByADryRunWhichTellsWhatARealOneDoes) {
-  EXPECT_EQ(rehearse_keygen(saved(star(3)), keys()).created.size(), 3);
+  EXPECT_EQ(rehearse_keygen(saved(star(3)), keys()).result.created.size(), 3);
   EXPECT_FALSE(fs::exists(keys()));
   run(star(3));
   fs::rename(keys() / "operator.key", keys() / "away");
   const auto before = contents();
-  const KeygenResult told = rehearse_keygen(saved(star(4)), keys());
+  const KeygenResult told = rehearse_keygen(saved(star(4)), keys()).result;
   EXPECT_EQ(contents(), before);
   fs::rename(keys() / "away", keys() / "operator.key");
   EXPECT_THAT(told.created, ElementsAre("r3"));

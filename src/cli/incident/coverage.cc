@@ -73,8 +73,8 @@ std::string Coverage::shortfall() const {
   if (subject_ == Of::kMesh) return "";
   if (!silent_.empty()) return "the answer is not complete: not every router answered";
   if (!heard_convicts_.empty()) return "the answer may be false: it rests on the word of a convict";
-  if (not_asked_ > 0 && is_meant_as_whole_)
-    return fmt::format("the answer is not complete: it lacks the word of {} of the mesh's routers", not_asked_);
+  if (const size_t lacking = std::max(unknown_, is_meant_as_whole_ ? not_asked_ : 0); lacking > 0)
+    return fmt::format("the answer is not complete: it lacks the word of {} of the mesh's routers", lacking);
   if (is_empty_ && (!convicted_.empty() || !revoked_.empty() || (subject_ == Of::kEveryRouter && not_asked_ > 0)))
     return "the answer is not complete: nothing was found, but not every router was heard";
   return has_gaps_ ? "the answer is not complete: nothing was found, but not all of that time is on record" : "";

@@ -21,6 +21,8 @@ class Coverage {
   void add_cut(const std::string& list, size_t left_out, const std::string& router = "");
   // These ingresses have dropped their lesser counts of harm for good, so no other answer would be more complete.
   void add_full_books(const Names& ingresses) { full_books_.insert(ingresses.begin(), ingresses.end()); }
+  // The answer is about so many routers of which it knows nothing, whether they were asked or not.
+  void add_unknown(size_t routers) { unknown_ += routers; }
   // The answer has found nothing. `has_gaps` if those heard cannot speak for all of the time in question.
   void set_empty(bool has_gaps = false);
 
@@ -54,6 +56,7 @@ class Coverage {
   bool is_meant_as_whole_;
   size_t heard_;
   size_t not_asked_ = 0;
+  size_t unknown_ = 0;
   size_t out_of_reach_ = 0;  // routers to which most of those heard have no way
   bool is_split_ = false;    // also if in equal halves, of which neither is cut off from most
   std::vector<Silence> silent_;
