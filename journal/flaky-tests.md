@@ -44,4 +44,7 @@ With routers paused for up to 0.9 s during the fault, it failed in 5 runs of 72.
 
 - In three, the link before the faulty one failed too. Packets are laid to the first link that failed, so `Hurt` was "Not known".
 - In one, the egress dropped 24 packets [as its host's excess](egress-drop.md). The test counts those as lost in the mesh.
-- In one, the stream's last packet never came. That was not traced. A link that has a pace may drop it.
+- In one, the stream's last packet never came. That was not traced.
+
+With pauses of up to 0.18 s the last packet was lost in 1 run of 128: the link fell silent just as the stream ended. A link that has a pace can drop it too.
+The test could send until a packet arrives. But that wait is how it found [pace-outlasts-a-fault](bugs/pace-outlasts-a-fault.md), so it stays.
