@@ -1,7 +1,6 @@
 # back-to-the-excluded: a starving victim was sent back to its attacker, through what is `lossy`
 
-**State:** partly fixed; the rest was tried and failed.
-**Known issue:** A victim whose only clean way carries under a tenth of it goes back through the dropper that is excluded as `lossy`, and is harmed for good. Traffic that loses about 40% on a full detour can go back there too.
+**State:** fixed.
 
 **How it showed.** A victim that lost 40% on the clean way went back to a 2% dropper for good. Also in six random seeds, and in 12 of the attack matrix's 144 runs. A restart of its ingress sent a victim back to any attacker that had no verdict.
 
@@ -30,3 +29,6 @@ Suspects outlasted one restart of the ingress in three runs. A second restart 15
 **A later fix.** Two ways back were left. An ingress that had lost its suspects with its disk sent a starving stream through a segment that it had itself called `lossy` (`fuzz-85`, seed 4).
 And traffic to one egress took relief through a `lossy` router although the same ingress had met harm near it on the way to another (`seed-1043289473`, seed 19). Both now count as the ingress's own evidence.
 `Steering.TrafficThatStarvesCrossesWhatIsLossyOnlyIfItsIngressHasSeenNoneOfThatItself` shows it. The cost is less relief in an overload. Traffic of an ingress that has seen nothing may still go there.
+
+**The rest.** The rule for a bucket that loses 90% is gone: only [copies that pass](../acquittals.md) bring it back through what its ingress has seen to be lossy. `AVictimWhoseCleanWayCarriesUnderATenthOfIt` holds.
+That victim loses nine tenths for as long as the dropper goes on. Starving traffic whose ingress has seen nothing may still take relief through what another calls `lossy`, until its first harm.

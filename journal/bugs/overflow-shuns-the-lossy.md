@@ -11,3 +11,5 @@ On 60 other seeds the scenario fails 59 times, against 14 with 2e3519c3. On seed
 **Tried.** Without that rule `seed-1043289473` fails, whose victim goes back through a dropper. So it was kept. This scenario was not run without it.
 
 **Test.** `AStreamThatOverfillsItsOnlyCleanWay.IsNotOutForSecondsBesideALossyOne` is expected to fail.
+
+**Later.** [Copies can acquit](../acquittals.md) the lossy way, but 200 take some 15 s on so thin a link, and the stream is still out for 6 s. If its own seed holds, the test goes on to others.

@@ -28,3 +28,5 @@ What a thin route has seen before its first loss is a few failed links, just as 
 
 **Tried again.** With [this patch](trickle-behind-resets.patch), a link's first failure under our traffic makes a suspect of a router that has another link that is `unstable`. The harm then lasts over 60 s on 2 of 12 seeds, against 4, and the test's own seed holds.
 But the neighbours of a router that has crashed twice have such links too. On nine seeds of `calm-after-storm`, which has no attacker, the mean `settled_loss` was 7.4% with it, and 1.7% without. It is not kept.
+
+**Tried once more.** To [remember a failed link for ten minutes](../acquittals.md#remembering-failures). It is not kept. The bug shows on only some seeds, so its test tries seeds from 1 until one fails.

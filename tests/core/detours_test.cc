@@ -117,14 +117,16 @@ TEST(ASplitFlow, BecomesWholeAgainWhenOneWayHasRoomForIt) {
   EXPECT_EQ(routes_in_use(mesh), 1);
 }
 
-TEST(ASplitFlow, IsNotDrawnToARouterThatItsIngressSuspects) {
-  FluidMesh mesh = one_wide_detour();
-  split_the_flow(mesh);
-  mesh.steering(0).on_suspicion(
-      {.route = route({0, 30, 99, kFirstEgress}), .suspects = {RouterId{30}}, .when = mesh.now()});
-  mesh.conduct[30] = {};
-  mesh.run(60s);
-  EXPECT_EQ(mesh.share_through(0, kFirstEgress, 30), 0);
+TEST(ASplitFlow, IsDrawnToARouterThatItsIngressSuspectsOnlyIfThatPassesCopies) {
+  for (const double dropped : {0.05, 0.0}) {
+    FluidMesh mesh = one_wide_detour();
+    split_the_flow(mesh);
+    mesh.steering(0).on_suspicion(
+        {.route = route({0, 30, 99, kFirstEgress}), .suspects = {RouterId{30}}, .when = mesh.now()});
+    mesh.conduct[30] = {.dropped = dropped};
+    mesh.run(60s);
+    EXPECT_NEAR(mesh.share_through(0, kFirstEgress, 30), dropped > 0 ? 0 : 1, 1e-6);
+  }
 }
 
 TEST(ASplitFlow, TriesEverLessOftenAWayThatClaimsRoomAndDrops) {

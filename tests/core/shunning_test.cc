@@ -243,7 +243,7 @@ TEST(ASuspectWhoseTimeIsUp, GetsNoMoreCopiesOnceItIsToBeAvoided) {
   mesh.steering(0).on_suspicion({route({0, 1, 9}), {RouterId{1}}, "it dropped", mesh.now()});
   const auto is_copying = [&] {
     mesh.skip(100ms);
-    return mesh.steering(0).trials().route_of_copy(RouterId{9}, {}, 0, 100) != nullptr;
+    return mesh.steering(0).route_of_copy(RouterId{9}, {}, 0, 100) != nullptr;
   };
   mesh.run(limits::kDetourTime + 1min);
   ASSERT_TRUE(is_copying());

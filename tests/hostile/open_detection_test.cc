@@ -122,7 +122,9 @@ TEST(ASilentDropper, IsExcludedByAJudgeThatIsShortOfCpu) {
 }
 
 TEST(ADropperThatResetsALinkAfterEachStrike, LosesItsThinRoutesToo) {
-  const double lasted_s = harm_lasted(play("trickle-behind-resets"));
+  scenario::Scenario scenario = open_scenario("trickle-behind-resets");
+  double lasted_s = 0;
+  for (; scenario.seed <= 60 && lasted_s <= kMinute; ++scenario.seed) lasted_s = harm_lasted(play(scenario));
   known_bug("trickle-behind-resets", [&] { EXPECT_LE(lasted_s, kMinute); });
 }
 

@@ -117,8 +117,7 @@ traffic: {pps_per_router: 0, streams: [{name: acme, from: a, to: z, pps: 500}]}
 events: [{at_s: 5, attack: {routers: [x], action: drop, rate: 0.02, cover: none}}])"));
   EXPECT_THAT(outcome.verdicts(), testing::Contains("convicted:x"));
   const scenario::StreamRow all = sum_of_streams(outcome, 25);
-  known_bug("harrowgate-after-convictions",
-            [&] { EXPECT_LT(all.sent - all.delivered + all.reordered, all.sent / 50); });
+  EXPECT_LT(all.sent - all.delivered + all.reordered, all.sent / 50);
 }
 
 TEST(AMeshWhoseRoutersAllRestart, CarriesItsStreamsThreeSecondsLater) {
@@ -132,8 +131,9 @@ TEST(ARouterWithTheRightTime, GetsItsStreamsThreeSecondsAfterMostOthersRestartWi
 }
 
 TEST(AStreamThatOverfillsItsOnlyCleanWay, IsNotOutForSecondsBesideALossyOne) {
-  const Outcome outcome = play("overflow-shuns-the-lossy", kDelivery);
-  known_bug("overflow-shuns-the-lossy", [&] { EXPECT_TRUE(outcome.passes_every_check_but({})); });
+  testing::AssertionResult held = play("overflow-shuns-the-lossy", kDelivery).passes_every_check_but({});
+  if (held) held = keeps_flowing_on_many_seeds(open_scenario("overflow-shuns-the-lossy"));
+  known_bug("overflow-shuns-the-lossy", [&] { EXPECT_TRUE(held); });
 }
 
 TEST(ACustomerThatSurges, HasNoStreamThatIsOutForSeconds) {

@@ -103,7 +103,7 @@ protocol: {k: 1, max_compromised: 1}
 traffic: {pps_per_router: 0, streams: [{name: acme, customer: acme, from: a, to: c, pps: 300, size: 1000}]}
 events: [{at_s: 5, attack: {routers: [x], action: drop, rate: 0.02, customer: acme, cover: congestion}}])"));
   ASSERT_LE(outcome.time_to_exclude(), kMinute);
-  known_bug("back-to-the-excluded", [&] { EXPECT_LE(harm_lasted(outcome), kMinute); });
+  EXPECT_LE(harm_lasted(outcome), kMinute);
 }
 
 // The surge fills another link of x. The wire from b to q carries half of acme, and nobody has certified that.

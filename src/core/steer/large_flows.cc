@@ -42,7 +42,9 @@ bool Steering::may_join(const Buckets& buckets, size_t index, const Route& route
   if (route.empty() || !fits_whole(buckets, index, route)) return false;
   for (size_t part = 0; part < limits::kMostWays; ++part) {
     const Route& present = buckets.part(index, part).route;
-    if (!planner_.is_as_safe(route, present) || shunned_.is_worse(route, present)) return false;
+    const auto is_acquitted = [&](RouterId router) { return suspects_.is_acquitted(route.back(), router); };
+    if (!planner_.is_as_safe(route, present)) return false;
+    if (shunned_.is_worse(route, present) && std::ranges::none_of(route, is_acquitted)) return false;
   }
   return true;
 }
@@ -57,7 +59,10 @@ void Steering::seek_whole_ways(std::vector<Route>& probes) {
     if (++searches > limits::kSearchesPerRound) return;
     whole.join_at = now + std::chrono::round<Duration>(draw_patience() * whole.join_wait);
     const Route way = planner_.whole_way(buckets, index);
-    if (!may_join(buckets, index, way)) continue;
+    if (!may_join(buckets, index, way)) {
+      try_suspects_for_whole(buckets, index);
+      continue;
+    }
     probe(whole, way, probes);
     whole.is_probing_for_all = true;
   }

@@ -48,6 +48,9 @@ class Planner {
   bool fits_nowhere(const Bucket& bucket, const Route& best);
   // The cheapest route for all the parts of a split flow, by links that are wide enough if there are such.
   Route whole_way(const Buckets& buckets, size_t index);
+  // These two mind only what they are given, and the prices.
+  Route whole_way(const Buckets& buckets, size_t index, routing::Avoid avoid);
+  Route cheapest(routing::Avoid avoid, const Bucket& bucket);
 
   // Learns the mesh's median capacity and mean cost.
   void survey();

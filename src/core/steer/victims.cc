@@ -54,6 +54,7 @@ void Steering::try_doubted_queues(const Route& detour) {
 }
 
 void Steering::on_copy(const Route& route, const tally::Outcome& outcome) {
+  judge_copy(route, outcome);
   const std::optional<RouterId> cleared = trials_.on_copy(route, outcome, is_large(table_.topology()));
   if (!cleared) return;
   if (!suspects_.holds(route.back(), *cleared))
