@@ -95,6 +95,9 @@ In turn, with the worst of the four attacks. "After" also has the cheaper hashes
 | 72103 | dcf500b4 | 0 | 28.8 | 0.61 | 1.03 | 2.92 | 0.54 | 18% | 15,200 |
 | | after | 0 | 27.3 | 0.65 | 0.88 | 3.00 | 0.47 | 8% | 17,200 |
 
+**One whole run** of `bench/crowded`, at 2213fc3f on seed 9387, kept every check but the scenario's limits. It bypassed in 0.41 s, excluded in 0.81 and named in 2.23.
+It missed three: 15% was lost, 16,536 packets/s were forwarded, and control took 0.53%. We did not read how much of that loss was in queues, nor what the host took.
+
 Five other runs, of states in between, met a host that took 0.7 to 2.1 cores. They excluded in 1.2 to 2.3 s, named in 2.4 to 4.5 s, and shed 12 to 33%.
 
 ## What lost, or showed nothing
