@@ -16,8 +16,8 @@ if(TALLYMESH_PROFILE STREQUAL use)
     -Wno-uninitialized -Wno-array-bounds -Wno-stringop-overflow -Wno-stringop-overread -Wno-free-nonheap-object # false alarms
     -mstringop-strategy=libcall # or it clears and copies short structures with the slow `rep`
     -fno-plt -flto -ffat-lto-objects)
-  # Only the routers are optimised across their libraries, as that takes a minute of CPU for each program. With mold,
-  # GCC can crash in that step.
+  # Only the routers are optimised across their libraries, as that takes a minute of CPU for each program. lld
+  # cannot run that step for GCC.
   add_link_options("$<IF:$<IN_LIST:$<TARGET_PROPERTY:NAME>,tallyd;tallyd-lab>,-flto=auto;-w;-fuse-ld=bfd,-fno-lto>")
 elseif(TALLYMESH_PROFILE STREQUAL record)
   set(profile_flags -fprofile-generate)

@@ -36,5 +36,6 @@ It is trained on a cut of the main job, and on TCP through plain routers. What i
 ## What failed
 
 - With mold, GCC 12 crashed in linking `tallyd`. So the two routers use GNU ld.
+- Debian 12's mold also aborted in linking `tally`, at two commits, with "ConcurrentMap is full". It estimates how many strings it will merge, so any commit can meet that. All other programs are linked with lld.
 - Another library for GHASH, which is 14% of the CPU where there is no AVX-512. For 76, 588 and 8,000 bytes, intel-ipsec-mb takes 31, 96 and 1,049 ns with AVX2, and OpenSSL 72, 136 and 917.
 - One pass for a link's tag and the log, in thought only: the neighbour knows the link's key, and could then aim at collisions.
