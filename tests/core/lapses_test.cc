@@ -200,6 +200,22 @@ TEST(AConvictionThatReachesTheDiskTogetherWithAPardon, IsLapsedOnlyIfItCameFirst
   }
 }
 
+TEST(AConvictionThatReachesTheDiskJustBehindAnEarlierLifting, StillLapses) {
+  Keeper neighbor;
+  convict_by(neighbor, {2, 3, 4});
+  const pb::Record finding = neighbor.ledger.records().at(neighbor.ledger.excluded().all().begin()->second.key).message;
+  for (const bool is_one_commit : {false, true}) {
+    Keeper keeper;
+    keeper.ledger.submit(ruling({}, {{kConvict, 1}}, kNow - 60), RouterId{0});
+    if (!is_one_commit) keeper.flush();
+    keeper.ledger.submit(finding, RouterId{0});
+    keeper.flush();
+    ASSERT_THAT(keeper.ids(), Contains("convicted:b"));
+    keeper.keep(pardon(2));
+    EXPECT_THAT(lapsed_at(keeper), ElementsAre("b")) << is_one_commit;
+  }
+}
+
 TEST(AConvictionWithAWitnessToSpare, IsNotLapsedWhileItIsDrawnAnew) {
   Keeper keeper;
   for (const uint8_t witness : {2, 3, 4, 5}) keeper.ledger.submit(accusation(kConvict, witness), RouterId{0});
