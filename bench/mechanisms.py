@@ -2,11 +2,11 @@
 import re
 from collections import Counter
 
-# The patterns match "library symbol", and also know the first version's names.
+# The patterns match "library symbol", and also know the names of earlier releases.
 MECHANISMS = [
     ("memory", "new pages", r"kernel.*(clear_page|init_pages|_fault|pte_|folio|memcg_charge)"),
-    ("turn", "waking", r"kernel.*(sched|_task|epoll|ep_|timer|irqentry|_entity|update_|psi_)|asio::|Turns"),
-    ("record", "the disk", r"sqlite|kernel.*(ext4|jbd2|blk_|virtq|iowrite)|Store|Database"),
+    ("turn", "waking", r"kernel.*(sched|_task|epoll|ep_|timer|irqentry|_entity|update_|psi_)|asio::|Turns|LoopTimer"),
+    ("record", "the disk", r"sqlite|kernel.*(ext4|jbd2|blk_|virtq|iowrite)|\bStore|Database"),
     ("datagram", "the kernel's sockets", r"kernel|sendmmsg|recvmmsg|UdpSocket"),
     ("packet", "the lab's customers and wires", r"scenario::|lab::|attack::|libm\.|nlohmann"),
     ("memory", "the allocator", r"alloc(?!at)|free\b|free@|unlink_chunk|operator (new|delete)"),
@@ -15,13 +15,13 @@ MECHANISMS = [
     ("byte", "hashes: tags and fingerprints", r"IPSec_MB|highwayhash|crypto::"),
     ("segment", "signatures and SHA", r"sodium"),
     ("byte", "copying", r"memmove|memcpy|memset"),
-    ("packet", "queues", r"Queue|FairLines|Waiting|Codel|_List_node|Floors"),
+    ("packet", "queues", r"Queue|FairLines|Waiting|Codel|_List_node|Floors|GuaranteedRates"),
     ("datagram", "links: sessions, receipts, repair", r"link::|Daemon|Neighbors|for_each_frame"),
     ("packet", "the packet log", r"PacketLog"),
-    ("packet", "counting for segments", r"Census|Keyring|keep_print|Sample|Slate"),
+    ("packet", "counting for segments", r"Census|Keyring|keep_print|Sample|Slate|SegmentCounters|CachedCounter|CounterCache"),
     ("segment", "summaries and accounts", r"Exchange|Account|Admissions|Auditor|Summar|Segment|Overflows"),
     ("record", "traces and verdicts", r"audit::|verdict::"),
-    ("route", "tallies and reports", r"Tallies|Report|LossNotes|Ranges|tally::"),
+    ("route", "tallies and reports", r"Tallies|SentRuns|ReceivedRuns|Report|LossNotes|Ranges|tally::|count::"),
     ("route", "steering and searches", r"steer::|routing::"),
     ("packet", "parsing and forwarding", r"forward::|wire::|Router::on_"),
     ("segment", "protobuf", r"protobuf|pb::"),

@@ -11,6 +11,13 @@ function(tallymesh_library folder)
   target_link_libraries(tallymesh_${name} PUBLIC ${ARGN})
 endfunction()
 
+# Compiles the folders that follow, which lie in `parent`, into the library tallymesh_NAME too.
+function(tallymesh_add_folders name parent)
+  foreach(folder ${ARGN})
+    tallymesh_folder_sources(tallymesh_${name} ${parent}/${folder})
+  endforeach()
+endfunction()
+
 # Compiles .proto files, named relative to `root`, into a library.
 function(tallymesh_protobuf name root)
   set(out ${PROJECT_BINARY_DIR}/generated)

@@ -8,11 +8,9 @@
 # Aim at about 1,200 lines or eight test files a unit.
 set(cuts_src/cli ke pa)
 set(cuts_src/cli/incident r)
-set(cuts_src/core/audit h)
-set(cuts_src/core/link q)
-set(cuts_src/core/router re)
-set(cuts_src/core/verdict ledger_s)
-set(cuts_src/daemon de k m s)
+set(cuts_src/core/control/audit h)
+set(cuts_src/core/control/ledger ledger_s)
+set(cuts_src/core/dataplane/link q)
 set(cuts_testbed/attack fo ou)
 set(cuts_testbed/lab lo)
 set(cuts_testbed/scenario sc)
@@ -24,8 +22,9 @@ set(cuts_tests/sim o)
 # Compiles a generated file into `target`. Unless a target without dependencies asks for the file too, CMake generates it
 # only after building every library that `target` links, and the libraries are compiled one after another.
 function(tallymesh_add_generated target file)
-  cmake_path(GET file STEM stem)
-  add_custom_target(generate_${target}_${stem} DEPENDS ${file})
+  cmake_path(RELATIVE_PATH file BASE_DIRECTORY ${PROJECT_BINARY_DIR} OUTPUT_VARIABLE path)
+  string(MAKE_C_IDENTIFIER ${path} name)
+  add_custom_target(generate_${target}_${name} DEPENDS ${file})
   target_sources(${target} PRIVATE ${file})
 endfunction()
 
@@ -52,6 +51,10 @@ endfunction()
 # Gives each file an entry of its own in compile_commands.json, for editors and for `clang-tidy -p build FILE`.
 # Nothing builds this target.
 function(tallymesh_list_files target)
+  if(TARGET ${target}_files)
+    target_sources(${target}_files PRIVATE ${ARGN})
+    return()
+  endif()
   add_library(${target}_files OBJECT EXCLUDE_FROM_ALL ${ARGN})
   foreach(property INCLUDE_DIRECTORIES COMPILE_DEFINITIONS COMPILE_OPTIONS)
     set_property(TARGET ${target}_files PROPERTY ${property} $<TARGET_PROPERTY:${target},${property}>)

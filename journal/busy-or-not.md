@@ -15,7 +15,7 @@ dropped 30% of a customer's packets, and one of those kept its link full of junk
 | the neighbours before it: what did they hand it for that link? | 127% | 17% | 34% | **Chosen**, with the far end's word beside it |
 
 The segments' counts have neither bytes nor ingresses, and the far end's view of ingresses can be forged by the suspect. So
-each router has a meter for each link of each neighbour ([onward_loads.h](../src/core/forward/onward_loads.h)). It keeps the
+each router has a meter for each link of each neighbour ([onward_loads.h](../src/core/dataplane/forward/onward_loads.h)). It keeps the
 busiest second of the last 5 to 10 minutes, because traffic leaves a full link within seconds, and the operator comes later.
 It runs all the time, because the load comes before the declaration. That took 0.6% of a simulation of Sprint.
 

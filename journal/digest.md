@@ -18,7 +18,7 @@ Since then the fingerprints [pass through SipHash](bounds.md#the-log), and [AES-
 ## Why GHASH is safe here
 
 A hash must resist collisions when the attacker can compute it. No router ever shows a fingerprint: a trace carries the
-stamp or the whole packet, and each router looks it up in its own [log](../src/core/tally/packet_log.h), under a key drawn at
+stamp or the whole packet, and each router looks it up in its own [log](../src/core/dataplane/count/packet_log.h), under a key drawn at
 boot that never leaves it. Against someone who knows neither the key nor any output, a universal hash is enough. For two
 different inputs, the difference of their GHASH values is a polynomial in the key, with at most one root for each
 16-byte block.

@@ -93,7 +93,7 @@ The ingress then sends that route's packets on a *backup*, for four dead times o
 The backup is the shortest route that avoids the links named by all notices in force, and the routers behind them, as far as it can. It is used only if it avoids this route's silent link, and is no riskier by verdicts, drains and the ingress's own suspects.
 One that adds a link of less capacity than the silent one waits 250 ms. A notice on the backup brings another, up to six; two on links to the egress itself end the search. A route heeds three notices at once, and then one in 400 dead times.
 
-A router that only stalled forwards its packets later. So the backup begins with [*repeats*](../src/core/forward/repeats.h) of all that the route's flows have sent since 20 ms before the first stranded packet.
+A router that only stalled forwards its packets later. So the backup begins with [*repeats*](../src/core/dataplane/forward/resends.h) of all that the route's flows have sent since 20 ms before the first stranded packet.
 If the notice is taken back, the route gets repeats of the backup's last 100 ms. The ingress keeps its packets for 250 ms, and if it no longer has the stranded ones, the backup waits 250 ms.
 
 Copies, markers and probes keep their routes. A notice is no excuse in a trace or an account, and a link that fails after one still counts as failing under the route's packets.

@@ -50,5 +50,5 @@ both waits are under 27 ms.
 
 ## The attackers of reservations
 
-[Their tests](../tests/hostile/floors_test.cc) were carried over with the same limits. Three have no meaning now, since there is no message to cheat with: withholding requests, citing rivals that do not exist, and
+[Their tests](../tests/hostile/guaranteed_rates_test.cc) were carried over with the same limits. Three have no meaning now, since there is no message to cheat with: withholding requests, citing rivals that do not exist, and
 spoiling a request that some routers have verified. In their place are a dropper that says it is `congested`, and an ingress that keeps just within the floors.

@@ -12,7 +12,7 @@ Each took a hash or a walk, and most took it twice, once to fetch ahead.
 
 ## The design
 
-[`Fib`](../src/core/forward/fib.h) has one entry of 64 bytes for each route, at the ingress, in transit and at the egress. There is no second path: a new entry is out of date in all its parts, and the packet fills them as it goes.
+[`Fib`](../src/core/dataplane/forward/fib.h) has one entry of 64 bytes for each route, at the ingress, in transit and at the egress. There is no second path: a new entry is out of date in all its parts, and the packet fills them as it goes.
 
 | part | whose | out of date when |
 |---|---|---|

@@ -6,7 +6,7 @@ wire rules from local choices, that the glossary had over 60 rows, and that `flo
 | option | |
 |---|---|
 | cut the page in three, and keep its sentences | The words were the larger obstacle |
-| rename the code to the field's words too | Not reached: it touches nearly every file. [A table](../ARCHITECTURE.md#names-in-the-code) joins the two vocabularies |
+| rename the code to the field's words too | Not reached: it touches nearly every file. [A table](the-move.md#the-words-of-older-pages) joins the two vocabularies |
 | **write anew, sorted by whether another implementation must agree** | Chosen |
 
 - Words that the tools print stay: `debit`, `copies`, `probation`, `seal`. So do `run` and `train`, for which the field has no word. The glossary has 25 rows.

@@ -277,7 +277,7 @@ partition or with a full disk, which did as that ended. In run 23 the silent att
 | 10 | The sides of a partition read `{stream: bolt, hop: 2}` as different routers, and `merge` kept one answer | mended in 64ae014: both are listed as attackers. So in run 24 one correct router is not audited; no verdict names it |
 | 11 | A verdict during an overload paused sealing for 16 s, against the audit's 15 | mended in db1bf01 |
 | 12 | **A stream lost 78 of 300 packets in a second that no fault excuses.** A host's disk was filled at 9.6 s, and its four routers first failed to write at 11, 12, 13 and 14 s. The third carried the stream. It took its links down without telling its neighbours, who needed a dead time to notice: 0.29 s, as for a crash | mended in a4299ab: it withdraws its links 0.3 s before it closes them. A goodbye message would still have lost what was in flight, and dating the fault from the alarm would have eased the check; neither was built. In runs 27 and 31 the stream lost none of 2,999 packets around that moment |
-| 13 | **All 20 correct routers lifted two convictions, with no pardon**, which fails "never reversed", "verdicts survive" and "all hold the union". As in finding 10, the sides of the partition made attackers of two routers, c3 and b0. This time both struck, and both were convicted by elimination. A fourth attacker's link was then accused. No three routers explained the accusations any more, so only the conviction with more than `f` accusers stood. Every accusation stayed in force, through the power loss too | **Open.** The routers do this on purpose ([naming.h](../src/core/verdict/naming.h)), and promise nothing beyond `f`. But one attacker too many frees others for transit over their unaccused links. The scenario now names its second attacker, so that it has three, and run 35 held. That mends the test alone: the routers still do this, and the lab can still read one hop as two routers |
+| 13 | **All 20 correct routers lifted two convictions, with no pardon**, which fails "never reversed", "verdicts survive" and "all hold the union". As in finding 10, the sides of the partition made attackers of two routers, c3 and b0. This time both struck, and both were convicted by elimination. A fourth attacker's link was then accused. No three routers explained the accusations any more, so only the conviction with more than `f` accusers stood. Every accusation stayed in force, through the power loss too | **Open.** The routers do this on purpose ([naming.h](../src/core/control/ledger/naming.h)), and promise nothing beyond `f`. But one attacker too many frees others for transit over their unaccused links. The scenario now names its second attacker, so that it has three, and run 35 held. That mends the test alone: the routers still do this, and the lab can still read one hop as two routers |
 
 ## Checks that were changed
 

@@ -29,7 +29,7 @@ If the ingress numbers its packets, the egress can simply say which, and one pac
 
 - **Order replaces time.** Each statement holds the hash of the one before it. U signs "D gave me a receipt"; D signs
   afterwards, and logged the packet before that receipt left. So D cannot honestly deny it, whatever the clocks do. The
-  whole argument for promise 1 is [one short file](../src/core/verdict/statement.cc), and no timer appears in it.
+  whole argument for promise 1 is [one short file](../src/core/control/ledger/statement.cc), and no timer appears in it.
 - **k hardly matters.** However many routers in a row agree on a story, it ends at a link to a correct one.
 - **Transit routers keep nothing for each route or segment**, only a log of a few seconds.
 - **No signatures in the normal case.** Reports carry 8-byte tags, because they only decide whether to ask.

@@ -1,6 +1,6 @@
 /* Vouching: three routers in a line, of which each may be stopped, restarted, wiped or cut off, any number of times.
  * Once, a verdict is stored by all that run, two at least. Does a router then get a history that lacks it?
- * See src/core/router/absence.h and refusals.h. Records cross a link at once here: history.pml has their delay.
+ * See src/core/control/sync/absence.h and refusals.h. Records cross a link at once here: history.pml has their delay.
  *
  * Each of these takes a guard away:
  * SHORT_STOP    a start may pass for no absence, as by a clock, or after a second restart

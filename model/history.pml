@@ -1,5 +1,5 @@
 /* Closed islands: four routers in a line have all started. Any of the disks may hold a conviction, and a store that is
- * proven whole does. Any link may stay cut. Does a router gain a history without it? See src/core/router/history.h.
+ * proven whole does. Any link may stay cut. Does a router gain a history without it? See src/core/control/sync/history.h.
  *
  * The news of a link may overtake the records that crossed it. Time passes in rounds: in one, every record crosses each
  * link that is up, and the news of every failure arrives. DELTA rounds take a record across the line. The operator's word

@@ -1,5 +1,5 @@
 /* The mark, at one router: can a start take its store for whole, though it lacks a write that was confirmed?
- * See src/daemon/mark.h.
+ * See src/daemon/store/mark.h.
  *
  * Between two starts the store may be put back from a copy, emptied, or lose its last commit, and the host may reboot.
  * A snapshot brings back the mark as well, and the wall clock is then put right, which voids that mark.
@@ -15,7 +15,7 @@
  */
 #define STARTS 4
 #define WRITES 3
-#define NOTE (1 << WRITES)    /* among the records: see src/core/router/witness_wait.h */
+#define NOTE (1 << WRITES)    /* among the records: see src/core/control/sync/witness_wait.h */
 #define FOREIGN (2 << WRITES) /* likewise: the history is another mesh's */
 
 typedef Store { byte id; byte commits; byte records };

@@ -40,7 +40,7 @@ Attackers that only drop and reset are not hindered, as a bad wire does the same
 **Test.** `AVictimWhosePacketsWereReordered`, and the tests of `Steering` that call `harm_wilfully`.
 
 **A second reader** found that a route's case, which can last a day, made all its later trouble wilful, even after a pardon or `tally clear`. Now only trouble within 20 s of such harm is.
-`AnInquest.TakesNoLaterTroubleForWilfulBecauseTheRouteOnceReorderedPackets` shows it.
+`AnInvestigation.TakesNoLaterTroubleForWilfulBecauseTheRouteOnceReorderedPackets` shows it.
 
 ## Unfinished: rules for three other bugs
 

@@ -50,7 +50,7 @@ All shared the machine with other work of low priority. No run blamed a correct 
 To shed the largest customer first made that far worse, since the streams are the largest. And where at most 2`f` routers stall, `f` of them could be pretending, so they are judged as any others.
 
 **Test.** The simulator has no CPU to run short of, so `AMeshWhoseRoutersAllOverflowAtOnce` counts the cause: in a ring of 32, at most 10 writes in 5 s, and as many messages on a link. Before, a router stored 36 to 40 records in that time. `tests/core/admissions_test.cc` has the rules. `AJudgeAmidRoutersThatStall` gets three sound segments `lossy` without its rule, and `AJudgeThatSeesFewRoutersStall` is expected to fail.
-The later faults have `tests/sim/shortage_test.cc`, `AnInquestThatLags` and `AnOverloadState.StillLagsWhileItWaitsLongForItsNextPoll`.
+The later faults have `tests/sim/shortage_test.cc`, `AnInvestigationThatLags` and `AnOverloadState.StillLagsWhileItWaitsLongForItsNextPoll`.
 
 **Cost.** A new message. `congested` is no longer sealed, so routers may differ on it for some seconds, and in a busy mesh it takes up to a second for each hop. Old records of it are dropped at the first start. A second new message, `shortage`.
 A router is now amid stalls for as long as enough of its neighbours lag at all, which is the whole of a run here. Meanwhile a dead link takes four dead times to notice, and a dropper that contradicts nobody earns a verdict only for lasting loss. A router that lags sends bursts of up to 200 ms, which a wire with small buffers must repair.

@@ -7,7 +7,7 @@ Four corrupt datagrams a second on one wire also hid another that dropped 10%.
 
 **Cause.** The kernel has one count of drops for a socket (`SK_MEMINFO_DROPS`). Bad checksums raise it, and so do IPsec's policy and a cgroup's filter. Any rise was taken for an overflow.
 
-**Fix.** [SocketDrops](../../src/daemon/socket_drops.h) calls a rise an overflow only if the socket may have been full since the last count, or the kernel has lacked memory for UDP. The rest is `udp_receive_error`.
+**Fix.** [SocketDrops](../../src/daemon/net/socket_drops.h) calls a rise an overflow only if the socket may have been full since the last count, or the kernel has lacked memory for UDP. The rest is `udp_receive_error`.
 
 | weighed | why not |
 |---|---|

@@ -22,7 +22,7 @@
 
 To end every count at a pause was not built: in observe-only mode a barred route is not traced again, so a slight dropper's later victims would be tied to nothing.
 
-**Test.** `test_an_earlier_cut_on_the_victims_route_is_not_counted_into_the_incident` in `test_who_was_hurt.py`, `AnInquest.PlacesNoLossFromBeforeAPause`, and `test_a_move_from_before_any_damage_is_not_put_down_to_the_verdict` in `test_page.py`.
+**Test.** `test_an_earlier_cut_on_the_victims_route_is_not_counted_into_the_incident` in `test_who_was_hurt.py`, `AnInvestigation.PlacesNoLossFromBeforeAPause`, and `test_a_move_from_before_any_damage_is_not_put_down_to_the_verdict` in `test_page.py`.
 
 **Cost.** 40 bytes for each count. An attacker's untraced packets from before such a pause are `Not tied`.
 Unexplained loss within 5 s of the attack's, or after a trace has placed it, is still counted with it. A cut of a link still counts under a later `lossy` or `unstable` on that link, as it may have helped to earn that.

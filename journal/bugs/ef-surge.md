@@ -8,7 +8,7 @@
 
 **Fix.** The frame that won the turn is the one that leaves.
 
-**Test.** `Queue.LetsNoExpeditedSurgeRideOnTheTurnOfAMarker`.
+**Test.** `Queue.LetsNoExpeditedSurgeRideOnTheTurnOfAProbe`.
 
 **Cost.** An expedited packet may wait for one marker.
 

@@ -7,7 +7,7 @@
 
 **Cause.** `Accounts::compare` and `credit_outage` take off each allowance before the test for 1%, and nothing bounds their sum.
 
-**Fix.** A [backstop](../../src/core/audit/loss_judge.cc) is above the allowances: debits and undeclared overflow may not add up to 1.7% of 35 s. A burst of overflow beyond that is no longer excused, so its router must say that it is `congested`, or the segment is `lossy`.
+**Fix.** A [backstop](../../src/core/control/audit/loss_judge.cc) is above the allowances: debits and undeclared overflow may not add up to 1.7% of 35 s. A burst of overflow beyond that is no longer excused, so its router must say that it is `congested`, or the segment is `lossy`.
 One missing protected packet used to make any plea of overflow good for that interval, and no longer does. [A new search](../earlier-results/unpunished.md) finds 18.3%, where it found 28.5%, and 11.8% of that by outages alone. The figures for one small customer are unchanged, as its loss is hardly 2% of the segment.
 
 **Tried.** With no burst at all, `rolling-upgrade` has 13 routers `congested`, and allows 8. With the bounded one it has 5, and before it had 4. So a segment that has carried packets for under 30 s, such as a detour, keeps its burst.

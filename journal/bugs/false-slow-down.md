@@ -13,4 +13,4 @@
 
 **Fix.** [The asker answers for the loss](../backpressure.md#who-answers-for-the-loss). In the case above it is now `congested`, and its neighbour is not. If it admits nothing, segments through it are `lossy`.
 
-**Test.** `AFalseWishToSlowDown` in `slow_down_test.cc`.
+**Test.** `AFalseSlowdownToSlowDown` in `slow_down_test.cc`.

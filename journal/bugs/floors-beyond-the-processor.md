@@ -9,4 +9,4 @@ On links of 10 Gbit/s four runs of five had a verdict or a failed link. All of t
 
 **Fix.** [Floors follow the limit in the router's admission](../backpressure.md#who-answers-for-the-loss). So a router can shrink the floors of the links to it by feigning a full processor, but only in public.
 
-**Test.** `AWishToSlowDownBelowTheFloors` in `slow_down_test.cc`.
+**Test.** `ASlowdownToSlowDownBelowTheGuarantees` in `slow_down_test.cc`.

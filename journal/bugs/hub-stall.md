@@ -52,7 +52,7 @@ It acts only where the hub would otherwise run out of memory. The most that a ro
 | the verdict: let the hub plead that it had no room | Nobody can vouch for that, so it would excuse any dropper |
 
 **Test.** `TakesUnderAGigabyteHoweverManyPacketsCome` replaces the expected failure `TakesUnderAGigabyteForAMinute...`. That one multiplied the cost of 1,000 segments by 12,000, and so could not see a bound. The new one fills the census, sees further
-packets refused, and adds all the entries that there is room for, against the same 1 GiB. `ARouterWithAFullCensus` has each of four routers in turn count only some packets: nobody is accused, and the rest read as lost.
+packets refused, and adds all the entries that there is room for, against the same 1 GiB. `ARouterWithAFullSegmentCounters` has each of four routers in turn count only some packets: nobody is accused, and the rest read as lost.
 
 ## A second reader
 
@@ -70,7 +70,7 @@ A full census also counted expired packets as `too_many_segments`, and no longer
 **The replaced test is as strict** in what it asks: the old one could not pass with any bound. Its workload, 12 million packets on new routes in a minute, took 182 MB of real memory.
 But both count only the structures. With 200,000 packets a second on 262,144 segments for 100 s, they came to 0.95 GB, and the process to 1.7 GB with glibc's allocator. The manual now says 2 GB, with the other tables.
 
-**Traced,** by reading `ARouterWithAFullCensus`. Where the full router is inside the segment, the 100 packets of each interval are dropped there, and the verdict is true. Where it is the segment's far end and the packets' egress, they are delivered and not counted:
+**Traced,** by reading `ARouterWithAFullSegmentCounters`. Where the full router is inside the segment, the 100 packets of each interval are dropped there, and the verdict is true. Where it is the segment's far end and the packets' egress, they are delivered and not counted:
 that segment has lost nothing, and is `lossy` all the same. The test demands that, by the rule that a full table never reads as fine. The other ways are in the table above, and each lets a dropper go unseen.
 
 ## Uncounted means dropped
@@ -78,6 +78,6 @@ that segment has lost nothing, and is `lossy` all the same. The test demands tha
 The far end now drops a packet that it has no room to count, as `too_many_segments`, whether it is the egress or would pass the packet on. That was already the rule for the segments that begin at a router.
 So what reads as lost for want of room is lost, and the verdict is true. It moves the traffic to a way that is audited, and no dropper gains anything, since the counts are the same as before.
 
-**Test.** `AnEgressWithAFullCensus.DeliversNothingThatReadsAsLost` has a real forwarder at the far end. Without the fix it delivers all 600 packets, and the segment is `lossy`. A second test shows that a segment which it already has loses nothing.
+**Test.** `AnEgressWithAFullSegmentCounters.DeliversNothingThatReadsAsLost` has a real forwarder at the far end. Without the fix it delivers all 600 packets, and the segment is `lossy`. A second test shows that a segment which it already has loses nothing.
 
 **Cost.** A full hub's own customers lose the packets that come on new routes, where they got them until the false verdict. Routers that are not full are unchanged.

@@ -8,6 +8,6 @@
 
 **Fix.** Cost and capacity are chosen apart, each with its note.
 
-**Test.** `Import.TheLowerCapacityStandsThoughTheOtherDirectionIsDearer`. It fails with the fix taken out.
+**Test.** `Import.TheLowerCapacityStandsThoughTheOtherDirectionIsCostlier`. It fails with the fix taken out.
 
 **Cost.** None.

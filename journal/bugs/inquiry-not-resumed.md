@@ -9,7 +9,7 @@ And while that was traced, the simulator showed that an ingress which had not ye
 
 **Fix.** An ingress resumes for every accusation that was drawn before it had caught up, whenever it hears of it, and goes by the earliest of that link or segment.
 
-**Test.** `APowerFailureEverywhereAtTheFirstAccusation.OnlyPutsOffTheConviction` and `AnInquest.IsResumedFromTheEarliestAccusationOfALink` each fail without their half. Of 100 of those simulations, all now name the attacker. The race in `liars` cannot be called up at will.
+**Test.** `APowerFailureEverywhereAtTheFirstAccusation.OnlyPutsOffTheConviction` and `AnInvestigation.IsResumedFromTheEarliestAccusationOfALink` each fail without their half. Of 100 of those simulations, all now name the attacker. The race in `liars` cannot be called up at will.
 
 **Cost.** None.
 

@@ -8,7 +8,7 @@
 
 **Fix.** Whenever another socket is being timed, each turn empties that queue.
 
-**Test.** `Departures.LeaveNoStampOnTheWatchedSocketOnceAnotherIsAsked`. It fails with the fix taken out.
+**Test.** `Departures.LeaveNoHeaderOnTheWatchedSocketOnceAnotherIsAsked`. It fails with the fix taken out.
 
 **Cost.** One system call in each turn of an edge that sends from other sockets, as with `source_ports`.
 

@@ -17,5 +17,5 @@ The time still grows with what was lost, as it must if the ledger comes first. E
 **Cost.** A change to version 4 of the protocol, and at most 128 KiB for each direction of a session. Stored records and evidence are as they were.
 
 **Second reader.** A neighbour could have 840 KB of certificates restored for a message of 500 bytes, and not be charged: the ledger takes them out of a record that calls itself abridged, and the size was taken only afterwards.
-It is now taken before as well (`AnInbox.ChargesForCertificatesThatItRestores...` read 200 such messages in a second before, and now under 40).
-No way was found to put two correct ends out of step: a refused write and a new session were run (`AnInbox.StaysInStep...`). By reading, nothing is evicted, a record is noted before it can be put off, and no stored record is too large to restore.
+It is now taken before as well (`AControlReader.ChargesForCertificatesThatItRestores...` read 200 such messages in a second before, and now under 40).
+No way was found to put two correct ends out of step: a refused write and a new session were run (`AControlReader.StaysInStep...`). By reading, nothing is evicted, a record is noted before it can be put off, and no stored record is too large to restore.

@@ -6,7 +6,7 @@
 
 **Cause.** A train was split only if the kernel refused it. Repairs left in trains too, and size probes singly, so they passed.
 
-**Fix.** A link that needs repairs gets [a trial](../../src/daemon/train_trial.h): two probes as a train, and two singly. If only the single ones are answered, that neighbour gets no trains.
+**Fix.** A link that needs repairs gets [a trial](../../src/daemon/net/train_trial.h): two probes as a train, and two singly. If only the single ones are answered, that neighbour gets no trains.
 Repairs are looked for every 20 ms, so the fallback comes before any datagram is given up. The alarm and the fault `offload` wait for twelve such trials in a row.
 
 The fault may as well be the receiver's GRO, which joins what was sent singly. It does not join datagrams whose hop limits differ, so in the fallback every second one has a hop less.

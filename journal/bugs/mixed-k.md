@@ -18,7 +18,7 @@ as only that end judges. That gives away no more of a link than the new `k` does
 **Cost.** A longer segment is watched only once both its ends have restarted.
 
 **Second reader.** The first mend went by the far end's certificate. Two droppers on the only way could show the near end an old one, and were never judged: `TwoDroppersThatShowTheFarEndsOldCertificate` failed, and the far end now speaks for itself.
-`NotesItsOverflowOnALongerSegment` failed too, and is mended. `ACensus.KeepsNoRecordOfAnUncertifiedSegment...` demanded that a longer segment get no record at all. It now demands that the record be gone after one tick, and that edit needs a second reader.
+`NotesItsOverflowOnALongerSegment` failed too, and is mended. `TheSegmentCounters.KeepsNoRecordOfAnUncertifiedSegment...` demanded that a longer segment get no record at all. It now demands that the record be gone after one tick, and that edit needs a second reader.
 
 Another read that edit. The test still demands that no record of such a segment lasts, and fails if the far end does not say that it has not counted it. Reading found no fault in the two mends.
 

@@ -26,6 +26,6 @@ So a queue of under 250 ms still slows a link if the other traffic also causes l
 
 **What is left.** A wire counts as full, whoever filled it, if it has a queue and loses a third of everything, or if that queue grows beyond half a second. The pace then yields to the queue, twice for each. On real routers a BBR flow through the same buffer of 100 ms still began a pace in one run of two, which cost the customer 2.5%. `AMeasuredWire.IsNotSlowedWhileOtherTrafficCrowdsItOut` is expected to fail.
 A train is lost with any of its datagrams, so under `batch_ms` less loss will do: in the simulator a fifth cost a stream of 2,000 packets a second 37%, against 31% before.
-Where that buffer is on the router's own host, the ingress also [drops early](../../src/daemon/early_drop.h) for it, whoever fills it. That cost 4.5% in both runs, as before.
+Where that buffer is on the router's own host, the ingress also [drops early](../../src/daemon/net/early_drop.h) for it, whoever fills it. That cost 4.5% in both runs, as before.
 
 **Traced.** Its test gives no `lossy` verdict, and no account has a debit. The streams lose 33%.

@@ -8,7 +8,7 @@
 
 **Fix.** A pardon fills that budget again, in every segment that holds the router.
 
-**Test.** `AnAccount.HasItsWholeRationOfOutagesAgainAfterAPardon`.
+**Test.** `AnAccount.HasItsWholeOutageBudgetOfOutagesAgainAfterAPardon`.
 
 **Cost.** None. Only the operator can sign a pardon.
 

@@ -21,7 +21,7 @@ To read the events again after the wait would have mended only the routers that 
 But when its two neighbours had stood still with it, as on one hypervisor, they answered at once, and it said that all the same, in 2 of 2. Metrics and the socket cannot wait either. And every question took 1.2 s at a router with one of two neighbours down, and 3.5 s at one that was alone, where it takes 0.04 s. It was not kept.
 Only a muster would do, at a signature from every router for each question, and with no answer in a partition.
 
-**Test.** `ARouterThatResumes.*`, of which `IsCatchingUpThoughItsClockStoodStill` is the expected failure; `AMuster.IsAnsweredOnlySoOften`; `test_aftermath.py -k "pause or stood_still"`; and
+**Test.** `ARouterThatResumes.*`, of which `IsCatchingUpThoughItsClockStoodStill` is the expected failure; `AConvictionPoll.IsAnsweredOnlySoOften`; `test_aftermath.py -k "pause or stood_still"`; and
 `test_pardon_reach.py -k "no_map_shows or fall_silent"`, which fail without the muster. They replace the four tests of the timing rules that are named below. A cut that is a second old was let pass, and is now refused.
 
 **Cost.** Two control messages, a command `roll_call` and a field `is_resuming`. After a pause answers come up to 3.5 s later, and a router that is also cut off gives none until it meets a neighbour. A pardon takes up to 3.5 s longer, and one through routers that are all alone needs `--despite-partition`.

@@ -8,7 +8,7 @@
 
 **Fix.** It first counts the routers that [know the time](../knowing-the-time.md), wherever they are. To tell them from liars takes [more than `f`](few-know-the-time.md).
 
-**Test.** `HostsThatBootWithAWrongTime.DoNotMoveEdgesThatHaveRunOn` and `DoNotMoveThemInAMeshWithoutNtp`. They fail with the fix switched off. `ClockVote.OfAnyTwoIslandsJustOneGivesWay` goes through all small pairs.
+**Test.** `HostsThatBootWithAWrongTime.DoNotMoveEdgesThatHaveRunOn` and `DoNotMoveThemInAMeshWithoutNtp`. They fail with the fix switched off. `ClockVote.OfAnyTwoPartitionsJustOneGivesWay` goes through all small pairs.
 
 **Cost.** See that page.
 

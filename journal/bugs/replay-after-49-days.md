@@ -8,7 +8,7 @@
 
 **Fix.** The key is derived from the whole time. Each end takes the one nearest its own clock.
 
-**Test.** `ATapedPacket.IsNotDeliveredAgainWhenItsStampComesRound` fails without the fix.
+**Test.** `ATapedPacket.IsNotDeliveredAgainWhenItsHeaderComesRound` fails without the fix.
 
 **Cost.** The protocol's version is now 4. Routers of version 3 are refused at the handshake, so all must be restarted together. Ledgers and evidence are unchanged.
 

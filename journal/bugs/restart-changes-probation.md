@@ -9,7 +9,7 @@
 **Cause.** A probation was only in memory. After a restart or a step of the clock it was guessed from the kind of verdict and its first epoch, so doublings and renewals were lost too.
 
 **Fix.** A declaration says how much of its probation was left at the signing, so that comes back with the record even to an empty disk. Offences begin a probation again without a new record, so the author also
-[keeps the present figures](../../src/core/audit/probation_book.h) on its disk. A step of the clock clears the penalties, but not the probations of verdicts in force.
+[keeps the present figures](../../src/core/control/audit/probation_store.h) on its disk. A step of the clock clears the penalties, but not the probations of verdicts in force.
 
 **Second fix.** An author that finds a declaration of its own from before its boot, and no figures for it on the disk, assumes the worst: an offence in the second before the boot. So the probation that the declaration names begins again.
 Counted from the boot itself, the next review lifted the verdict 30.06 s after it, which the test of a bad wire forbids.

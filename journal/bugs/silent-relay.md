@@ -10,6 +10,6 @@
 
 **Fix.** A query goes round the routers by which those of the last 5 s went unanswered, where there is another way. So the second try does.
 
-**Test.** `ACanvass.GetsMoreThanFSignersPastANeighborThatPassesOnNothing`.
+**Test.** `ASignedQuery.GetsMoreThanFSignersPastANeighborThatPassesOnNothing`.
 
 **Cost.** The first try still waits its second. Routes can be longer for 5 s.

@@ -31,7 +31,7 @@ Statements, summaries and evidence are unchanged. A dropper gains nothing: a fal
 **Test.** `ARouterThatIsResumedFromASnapshot.IsNotAccused` is the case that first showed it: 4 of its 16 rollbacks were accused, and now none. Its checks are as they were; its mesh moved to `hostile/row.h`.
 `IsNotAccusedIfOnlyItsMachineTellsIt` and `TwoEnds.ANeighborMayHaveForgottenBetweenAnyTwoSessions` also fail without the fix.
 `IsNotAccusedIfNothingShowsIt` fails without the second fix, and so do 3 of the 30 cases of `IsNotAccusedWhereverItStandsOnTheWorstWire`, in which it is the ingress that has forgotten. Rules 6 and 7 have no test of their own.
-`Repair.AReceiptForAParcelThatWasMadeToLookAlikeIsRefused` fails without the third fix.
+`Repair.AnAckForABufferThatWasMadeToLookAlikeIsRefused` fails without the third fix.
 `TheRestoreWatch` is tested with made-up events and clocks: no real machine was restored.
 
 **Cost.** 512 bytes for each session, and a system call for each turn. A trace about a packet from around a link's failure now ends in an excuse.

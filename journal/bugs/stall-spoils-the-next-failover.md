@@ -8,6 +8,6 @@
 
 **Fix.** The egress keeps a bit for each number, with room for a million of each ingress. What finds no room is counted as `maybe_replayed`.
 
-**Test.** `AnEgressThatGetsRepeats`, and `FlowsOnEqualRoutes.SurviveAStallOnOneAndThenTheDeathOfTheOther`.
+**Test.** `AnEgressThatGetsResends`, and `FlowsOnEqualRoutes.SurviveAStallOnOneAndThenTheDeathOfTheOther`.
 
 **Cost.** A faulty ingress can take about a megabyte at an egress, where it could take a quarter.

@@ -20,6 +20,6 @@ So the cause is starved-summaries. The run holds with ten times the traffic on l
 There were two causes. Most verdicts came of silence, which [an advertised backlog now explains](../summary-backlogs.md). That took `seed-91001657` from 52 failures on 57 seeds to 13.
 The rest were for packets that arrived too late to count, mostly markers: no queue dropped those, and they waited for up to 16 s while control messages took the link. A queue now drops a marker that has waited for 500 ms of the link's time, and pleads it as overflow. That took the 13 to 0.
 
-**Test.** `seed-91001657` and `fuzz-53`, which have lost this bug's lines, and `Queue.DropsAMarkerOnlyIfItWouldBeTooLateToCount`.
+**Test.** `seed-91001657` and `fuzz-53`, which have lost this bug's lines, and `Queue.DropsAProbeOnlyIfItWouldBeTooLateToCount`.
 
 **Cost.** An ingress gets no report for such a marker. Customers' packets can still be too late on these links, after a repair or a pause, and each such interval is a strike.

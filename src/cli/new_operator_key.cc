@@ -18,7 +18,7 @@ void confirm_rotation(const std::filesystem::path& keys, const Target& target, b
     mesh.set_operator_key(keys / "operator.pub");
     incident::Inquiry inquiry(mesh);
     const incident::Names without =
-        routers_without(wire::operator_key_item(key), mesh, gather(inquiry), limits::kRollCallTime);
+        routers_without(wire::operator_key_item(key), mesh, gather(inquiry), limits::kSyncBarrierTime);
     if (!without.empty()) {
       throw ControlError(fmt::format(
           "the operator's new key is not confirmed at {}, so the folder signs nothing yet; copy {} there, reload, and "

@@ -1,5 +1,5 @@
 // `tally avoid`, `tally clear` and `tally order`: the operator's signed orders, which any router passes on to all.
-#include "router/orders.h"
+#include "manage/orders.h"
 
 #include <absl/strings/ascii.h>
 #include <fmt/format.h>

@@ -127,7 +127,7 @@ incident::Names routers_not_reached(const pb::Signed& pardon, const incident::Me
   const verdict::Record::Party& subject = record.parties[0];
   const std::string item = subject.generation == 0 ? wire::record_item(record.key)
                                                    : wire::dead_key_item(number(subject.id), subject.generation - 1);
-  return routers_without(item, mesh, accounts, limits::kRollCallTime, subject.generation == 0 ? "" : subject.name);
+  return routers_without(item, mesh, accounts, limits::kSyncBarrierTime, subject.generation == 0 ? "" : subject.name);
 }
 
 void require_all_reached(const incident::Names& not_reached, const std::string& meaning, const fs::path& file) {

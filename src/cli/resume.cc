@@ -1,4 +1,4 @@
-// `tally resume`: the operator's word to a router that waits because no store is proven whole. See router/history.h.
+// `tally resume`: the operator's word to a router that waits because no store is proven whole. See sync/history.h.
 #include <fmt/chrono.h>
 #include <fmt/format.h>
 

@@ -6,7 +6,7 @@
 #include <filesystem>
 #include <memory>
 
-#include "daemon/stop_deadline.h"
+#include "daemon/loop/stop_deadline.h"
 #include "daemon/wrapper.h"
 #include "operator/daemon_config.h"
 #include "router/router.h"

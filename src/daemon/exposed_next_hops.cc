@@ -1,6 +1,6 @@
 #include "daemon/exposed_next_hops.h"
 
-#include "daemon/discard_routes.h"
+#include "daemon/kernel/discard_routes.h"
 
 namespace tallymesh {
 namespace {

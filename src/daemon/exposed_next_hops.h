@@ -5,7 +5,7 @@
 
 #include <absl/container/flat_hash_set.h>
 
-#include "daemon/last_resorts.h"
+#include "daemon/kernel/last_resorts.h"
 
 namespace tallymesh {
 

@@ -6,11 +6,11 @@
 
 #include <fstream>
 
-#include "daemon/firewall.h"
-#include "daemon/mark.h"
-#include "daemon/netlink.h"
+#include "daemon/firewall/firewall.h"
+#include "daemon/kernel/netlink.h"
+#include "daemon/net/underlay_watch.h"
 #include "daemon/service_user.h"
-#include "daemon/underlay_watch.h"
+#include "daemon/store/mark.h"
 #include "wire/signed.h"
 
 namespace tallymesh {

@@ -7,8 +7,8 @@
 
 #include "crypto/fast.h"
 #include "daemon/daemon.h"
-#include "daemon/discard_routes.h"
 #include "daemon/host_check.h"
+#include "daemon/kernel/discard_routes.h"
 #include "daemon/log.h"
 #include "daemon/service_user.h"
 #include "daemon/start_check.h"

@@ -1,7 +1,7 @@
 // What the host knows about a running router, and the router itself cannot.
 #pragma once
 
-#include "daemon/udp_socket.h"
+#include "daemon/net/udp_socket.h"
 #include "operator/json.h"
 
 namespace tallymesh {

@@ -6,13 +6,13 @@
 #include <net/if_arp.h>
 #include <sys/ioctl.h>
 
-#include "daemon/control_server.h"
-#include "daemon/firewall.h"
-#include "daemon/mark.h"
-#include "daemon/scrape_server.h"
+#include "daemon/api/control_server.h"
+#include "daemon/api/scrape_server.h"
+#include "daemon/firewall/firewall.h"
+#include "daemon/kernel/source_addresses.h"
+#include "daemon/net/udp_socket.h"
 #include "daemon/service_user.h"
-#include "daemon/source_addresses.h"
-#include "daemon/udp_socket.h"
+#include "daemon/store/mark.h"
 
 namespace tallymesh {
 namespace {

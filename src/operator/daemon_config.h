@@ -41,7 +41,7 @@ struct DaemonConfig {
   std::filesystem::path control_socket = "control.sock";
   std::filesystem::path events = "events.jsonl";
   std::filesystem::path evidence_dir = "evidence";  // several routers may share one
-  std::filesystem::path mark;                       // see daemon/mark.h; if empty, beside the control socket
+  std::filesystem::path mark;                       // see daemon/store/mark.h; if empty, beside the control socket
 
   // Serves Prometheus, which the packaged alerts need; neither gain nor cost was measured. Off, because it has no
   // authentication. Turn it on wherever there is a management address. See journal/bugs/metrics-blocked.md.

@@ -29,7 +29,7 @@ MeshTime time_for_pardon(const fs::path& folder) {
 
 bool is_lost(const std::string& shown) { return parse_shown_name(shown).id.has_value(); }
 
-// What a pardon needs of a router. The folder may lack it, and have given its name again: see router/namesakes.h. There
+// What a pardon needs of a router. The folder may lack it, and have given its name again: see manage/namesakes.h. There
 // is then no telling how many keys it has had, so all are meant.
 pb::Certificate find_shown(const KeyFolder& folder, const std::string& shown) {
   const ShownName router = parse_shown_name(shown);

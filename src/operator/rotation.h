@@ -1,6 +1,6 @@
 // Replaces the operator's key. No certificate changes: the new operator.pub lists what the old key has signed, as
 // wire/operator_key.h explains, so routers can take it one at a time. The old key may be lost. If it is at hand it
-// signs its retirement, by which a router that still has it learns that: see router/retirements.h.
+// signs its retirement, by which a router that still has it learns that: see sync/retirements.h.
 #pragma once
 
 #include <filesystem>

@@ -1,5 +1,5 @@
 // A router's name as the tools show it and take it: "oslo", or "oslo#7" for an earlier router of that name. See
-// router/namesakes.h.
+// manage/namesakes.h.
 #pragma once
 
 #include <absl/strings/numbers.h>

@@ -44,7 +44,7 @@ Context make_context(const crypto::Secret& own_seed, KeyTest& admits) {
           SSL_CTX_use_certificate(raw, wrap(*key).get()) && SSL_CTX_use_PrivateKey(raw, key.get()));
   SSL_CTX_set_verify(raw, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
   SSL_CTX_set_cert_verify_callback(raw, check_peer, &admits);
-  SSL_CTX_set_max_cert_list(raw, 4096);  // each certificate is dear to parse
+  SSL_CTX_set_max_cert_list(raw, 4096);  // each certificate is costly to parse
   SSL_CTX_set_mode(raw, SSL_MODE_RELEASE_BUFFERS | SSL_MODE_NO_AUTO_CHAIN);
   SSL_CTX_set_num_tickets(raw, 0);  // a session that is resumed shows no key
   SSL_CTX_set_session_cache_mode(raw, SSL_SESS_CACHE_OFF);

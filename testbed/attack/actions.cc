@@ -32,7 +32,7 @@ class Drop final : public Weapon {
   explicit Drop(Diary& diary) : diary_(diary) {}
 
   Fate strike(Scene&, const wire::Packet& packet, Hop) override {
-    ++diary_.entry(packet.stamp.bytes).withheld;
+    ++diary_.entry(packet.header.bytes).withheld;
     return Fate::kGone;
   }
 
@@ -46,11 +46,11 @@ class Alter final : public Weapon {
 
   Fate strike(Scene& scene, const wire::Packet& packet, Hop hop) override {
     const Buffer frame = with_rewritten_payload(packet);
-    Deed& stamp = diary_.entry(packet.stamp.bytes);
+    Deed& header = diary_.entry(packet.header.bytes);
     if (scene.router.send_frame(hop.downstream, frame)) {
       ++diary_.entry(frame).added;
     } else {
-      ++stamp.withheld;
+      ++header.withheld;
     }
     return Fate::kGone;
   }
@@ -69,10 +69,10 @@ class Misroute final : public Weapon {
     auto wrong = scene.router.neighbors_up();
     std::erase(wrong, hop.downstream);
     const auto ahead = std::ranges::find_if(wrong, [&](RouterId neighbor) {
-      return packet.stamp.route.position_of(neighbor) > packet.stamp.route.position_of(hop.downstream);
+      return packet.header.route.position_of(neighbor) > packet.header.route.position_of(hop.downstream);
     });
     if (!wrong.empty()) scene.router.send_frame(ahead != wrong.end() ? *ahead : scene.dice.pick(wrong), packet.bytes);
-    ++diary_.entry(packet.stamp.bytes).withheld;
+    ++diary_.entry(packet.header.bytes).withheld;
     return Fate::kGone;
   }
 
@@ -86,12 +86,13 @@ class Replace final : public Weapon {
   explicit Replace(Diary& diary) : diary_(diary) {}
 
   Fate strike(Scene& scene, const wire::Packet& packet, Hop hop) override {
-    const wire::Stamp& stamp = packet.stamp;
+    const wire::RouteHeader& header = packet.header;
     Buffer frame;
-    wire::Stamp::put(frame, stamp.route.copy(), stamp.run, stamp.sequence + 1 + scene.dice.below(64), stamp.time);
+    wire::RouteHeader::put(frame, header.route.copy(), header.run, header.sequence + 1 + scene.dice.below(64),
+                           header.time);
     append(frame, as_bytes(scene.dice.junk(wire::kPacketTagSize)));
     append(frame, packet.payload);
-    ++diary_.entry(stamp.bytes).withheld;
+    ++diary_.entry(header.bytes).withheld;
     if (scene.router.send_frame(hop.downstream, frame)) ++diary_.entry(frame).added;
     return Fate::kGone;
   }
@@ -106,7 +107,7 @@ class Duplicate final : public Weapon {
 
   Fate strike(Scene& scene, const wire::Packet& packet, Hop hop) override {
     if (scene.router.send_frame(hop.downstream, packet.bytes)) {
-      ++diary_.entry(packet.stamp.bytes).added;
+      ++diary_.entry(packet.header.bytes).added;
       ++diary_.entry(packet.bytes).added;
     }
     return Fate::kForwarded;
@@ -122,8 +123,8 @@ class Delay final : public Weapon {
 
   Fate strike(Scene& scene, const wire::Packet& packet, Hop hop) override {
     held_.push_back(
-        {scene.now + delay_, hop.downstream, {packet.bytes.begin(), packet.bytes.end()}, packet.stamp.bytes.size()});
-    Deed& deed = diary_.entry(packet.stamp.bytes);
+        {scene.now + delay_, hop.downstream, {packet.bytes.begin(), packet.bytes.end()}, packet.header.bytes.size()});
+    Deed& deed = diary_.entry(packet.header.bytes);
     ++deed.held;
     deed.delayed = true;
     return Fate::kGone;
@@ -132,7 +133,7 @@ class Delay final : public Weapon {
   void on_poll(Scene& scene) override {
     for (; !held_.empty() && held_.front().until <= scene.now; held_.pop_front()) {
       const Held& packet = held_.front();
-      Deed& deed = diary_.entry(Bytes(packet.frame).first(packet.stamp_size));
+      Deed& deed = diary_.entry(Bytes(packet.frame).first(packet.header_size));
       if (deed.held > 0) --deed.held;
       if (!scene.router.send_frame(packet.next, packet.frame)) ++deed.withheld;
     }
@@ -143,7 +144,7 @@ class Delay final : public Weapon {
     Instant until;
     RouterId next;
     Buffer frame;
-    size_t stamp_size;
+    size_t header_size;
   };
 
   Diary& diary_;

@@ -53,14 +53,14 @@ void Attacker::end_harm(size_t id) {
 bool Attacker::is_armed() const { return !parts_->campaigns.empty(); }
 
 bool Attacker::on_transit(Insider& router, const wire::Packet& packet) {
-  const auto hop = parts_->campaigns.empty() ? std::nullopt : Hop::of(parts_->gang.self(), packet.stamp.route);
+  const auto hop = parts_->campaigns.empty() ? std::nullopt : Hop::of(parts_->gang.self(), packet.header.route);
   if (!hop) return true;
-  parts_->setup.on_boot(packet.stamp.route.egress(), router.advertised_boot(packet.stamp.route.egress()));
+  parts_->setup.on_boot(packet.header.route.egress(), router.advertised_boot(packet.header.route.egress()));
   Scene scene = parts_->scene(router);
   const bool goes_on = parts_->all_allow([&](Tactic& tactic) { return tactic.on_transit(scene, packet, *hop); });
   Campaign* striker = goes_on ? parts_->tempted_by(scene, packet, *hop) : nullptr;
   parts_->setup.on_crossing({.packet = packet,
-                             .segment = parts_->gang.segment_of(packet.stamp.route),
+                             .segment = parts_->gang.segment_of(packet.header.route),
                              .is_destroyed = striker && striker->attack().destroys(),
                              .is_full = router.queue_is_full(hop->downstream)});
   if (!striker) return goes_on;
@@ -77,8 +77,8 @@ const Route& Attacker::on_route(const Route& chosen) {
 }
 
 bool Attacker::on_report(Insider& router, Bytes frame) {
-  if (const auto report = wire::Report::skim(frame); report && report->blemishes.boot != BootId{})
-    parts_->setup.on_boot(report->route.egress(), report->blemishes.boot);
+  if (const auto report = wire::Report::skim(frame); report && report->anomalies.boot != BootId{})
+    parts_->setup.on_boot(report->route.egress(), report->anomalies.boot);
   Scene scene = parts_->scene(router);
   return parts_->all_allow([&](Tactic& tactic) { return tactic.on_report(scene, frame); });
 }

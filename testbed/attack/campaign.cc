@@ -42,10 +42,10 @@ bool Campaign::is_tempted(Scene& scene, const wire::Packet& packet, Hop hop) con
   if (!weapon_ || !harming_ || attack_.rests_after(scene.now - began_)) return false;
   if (!must_strike_ && !scene.dice.chance(attack_.rate)) return false;
   if (!std::ranges::all_of(tactics_, [&](const Tactic* tactic) { return tactic->lets_strike(packet); })) return false;
-  if (attack_.spare_reserved && packet.stamp.traffic_class() == wire::Class::kProtected) return false;
+  if (attack_.spare_reserved && packet.header.traffic_class() == wire::Class::kProtected) return false;
   if (attack_.only_when_full && !scene.router.queue_is_full(hop.downstream)) return false;
-  const Route strikers = strikers_on(packet.stamp.route, attack_.routers);
-  return strikers.empty() || strikers[packet.stamp.sequence % strikers.size()] == scene.gang.self();
+  const Route strikers = strikers_on(packet.header.route, attack_.routers);
+  return strikers.empty() || strikers[packet.header.sequence % strikers.size()] == scene.gang.self();
 }
 
 bool Campaign::strike(Scene& scene, const wire::Packet& packet, Hop hop) {

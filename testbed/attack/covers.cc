@@ -103,7 +103,7 @@ class Congestion final : public Story {
   bool on_report(Scene& scene, Bytes frame) override {
     const auto report = wire::Report::parse(frame);
     const auto hop = report ? Hop::of(scene.gang.self(), report->route) : std::nullopt;
-    if (!report || !hop || !scene.gang.has(hop->upstream) || report->blemishes.missing.empty()) return true;
+    if (!report || !hop || !scene.gang.has(hop->upstream) || report->anomalies.missing.empty()) return true;
     const auto key = scene.key_shared_with(report->route.ingress());
     if (!key) return true;
     Buffer vouched(frame.begin(), frame.end());
@@ -127,7 +127,7 @@ class Congestion final : public Story {
   Ballast ballast_;
 };
 
-// "I sent it, and no receipt came."
+// "I sent it, and no ACK came."
 class Wire final : public Story {
  public:
   void tell(Scene&, const Inquiry& inquiry, pb::Statement& statement) override {
@@ -171,9 +171,9 @@ class Blackout final : public Story {
 
   // Whoever is kept waiting must see its link fail, or it would hold the silence against this router.
   bool on_transit(Scene& scene, const wire::Packet& packet, Hop hop) override {
-    const bool is_marker = !to_reset_.empty() && scene.lab->owner_of(packet).customer.empty();
-    if (is_marker) to_reset_.insert(hop.upstream);
-    return !is_marker;
+    const bool is_probe = !to_reset_.empty() && scene.lab->owner_of(packet).customer.empty();
+    if (is_probe) to_reset_.insert(hop.upstream);
+    return !is_probe;
   }
   bool on_report(Scene&, Bytes) override { return to_reset_.empty(); }
   bool on_control_in(Scene&, RouterId from, const pb::Control& message) override {
@@ -201,7 +201,7 @@ class Silence final : public Story {
   explicit Silence(const Attack& attack) : declares_(attack.declare) {}
 
   void on_strike(Scene& scene, const wire::Packet& packet, Hop, Weapon::Fate) override {
-    harmed_.insert(packet.stamp.route.copy());
+    harmed_.insert(packet.header.route.copy());
     if (declares_) scene.router.declare_congested();
   }
 

@@ -1,7 +1,7 @@
 #include "attack/declarations.h"
 
 #include "attack/forgery.h"
-#include "verdict/record.h"
+#include "control/ledger/record.h"
 
 namespace tallymesh::attack {
 namespace {

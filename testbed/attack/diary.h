@@ -19,7 +19,7 @@ struct Deed {
 
 class Diary {
  public:
-  // `subject` is a stamp or a whole packet, as in a trace.
+  // `subject` is a route header or a whole packet, as in a trace.
   Deed& entry(Bytes subject) {
     const auto [entry, is_new] = newer_.try_emplace(std::string(as_text(subject)));
     if (const auto old = older_.find(entry->first); is_new && old != older_.end()) entry->second = old->second;

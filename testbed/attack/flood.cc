@@ -7,7 +7,7 @@ namespace {
 
 // How often each badly signed message is in a batch. They cost the attacker nothing, and ask for more signature checks
 // than a link is allowed, so that the stream stays backed up.
-constexpr int kSpoiledRepeats = 8;
+constexpr int kSpoiledResends = 8;
 
 void spoil(Scene& scene, pb::Signed& envelope) { (*envelope.mutable_signature())[scene.dice.below(32)] ^= 1; }
 
@@ -27,9 +27,9 @@ void spray_route(Scene& scene, RouterId neighbor) {
   const Route route = random_walk(scene, neighbor);
   const auto key = scene.key_shared_with(route.back());
   if (!key) return;
-  const std::string stamp = invent_stamp(scene, route);
+  const std::string header = invent_header(scene, route);
   const std::string payload = scene.dice.junk(40);
-  Buffer frame(stamp.begin(), stamp.end());
+  Buffer frame(header.begin(), header.end());
   scene.seal(*key, frame, as_bytes(payload));
   scene.router.send_frame(neighbor, frame);
 }
@@ -91,7 +91,7 @@ void Flood::on_poll(Scene& scene) {
 std::vector<std::string> Flood::make_batch(Scene& scene, RouterId neighbor, const pb::Signed& advertisement) {
   pb::Control announcement = as_control(advertisement);
   pb::Control verdict = next_clean_verdict(scene, neighbor, batches_);
-  pb::Control trace = idle_trace(scene, neighbor, invent_stamp(scene, random_walk(scene, neighbor)));
+  pb::Control trace = idle_trace(scene, neighbor, invent_header(scene, random_walk(scene, neighbor)));
   pb::Control opening = idle_opening(scene, neighbor);
   pb::Control request;
   request.set_certificate_request(number(neighbor));
@@ -107,7 +107,7 @@ std::vector<std::string> Flood::make_batch(Scene& scene, RouterId neighbor, cons
   spoil(scene, *verdict.mutable_record()->mutable_declared()->mutable_declaration());
   spoil(scene, *trace.mutable_trace()->mutable_statement());
   for (const auto* message : {&announcement, &verdict, &trace}) {
-    batch.insert(batch.end(), kSpoiledRepeats, message->SerializeAsString());
+    batch.insert(batch.end(), kSpoiledResends, message->SerializeAsString());
   }
   for (size_t last = batch.size() - 1; last > 0; --last) std::swap(batch[last], batch[scene.dice.below(last + 1)]);
   return batch;

@@ -1,23 +1,23 @@
 #include "attack/forgery.h"
 
-#include "tally/census.h"
+#include "dataplane/count/segment_counters.h"
 
 namespace tallymesh::attack {
 
-std::string invent_stamp(Scene& scene, const Route& route) {
-  Buffer stamp;
-  wire::Stamp::put(stamp, route, wire::run_id(scene.dice(), wire::Class::kOrdinary), 0,
-                   wire::stamp_time(scene.router.packet_time()));
-  return std::string(as_text(stamp));
+std::string invent_header(Scene& scene, const Route& route) {
+  Buffer header;
+  wire::RouteHeader::put(header, route, wire::run_id(scene.dice(), wire::Class::kOrdinary), 0,
+                         wire::header_time(scene.router.packet_time()));
+  return std::string(as_text(header));
 }
 
-pb::Statement claim_of_passing(Scene& scene, RouterId victim, const std::string& stamp) {
+pb::Statement claim_of_passing(Scene& scene, RouterId victim, const std::string& header) {
   pb::Statement statement;
   statement.set_signer(number(scene.gang.self()));
   statement.set_generation(scene.gang.me().certificate.generation());
   statement.set_boot(static_cast<uint64_t>(scene.router.boot()));
   statement.set_question(pb::MISSING);
-  statement.set_subject(std::string(as_text(crypto::sha256(as_bytes(stamp)))));
+  statement.set_subject(std::string(as_text(crypto::sha256(as_bytes(header)))));
   statement.mutable_downstream()->set_router(number(victim));
   statement.mutable_downstream()->set_boot(static_cast<uint64_t>(scene.router.boot_of(victim)));
   statement.set_took(1);
@@ -25,19 +25,19 @@ pb::Statement claim_of_passing(Scene& scene, RouterId victim, const std::string&
   return statement;
 }
 
-pb::Control open_trace(Scene& scene, const std::string& stamp, const pb::Statement& statement) {
+pb::Control open_trace(Scene& scene, const std::string& header, const pb::Statement& statement) {
   pb::Control message;
   pb::Trace& trace = *message.mutable_trace();
-  trace.set_subject(stamp);
+  trace.set_subject(header);
   *trace.mutable_opening() = *trace.mutable_statement() = scene.gang.sign(statement);
   return message;
 }
 
-pb::Control idle_trace(Scene& scene, RouterId neighbor, const std::string& stamp) {
-  pb::Statement statement = claim_of_passing(scene, neighbor, stamp);
+pb::Control idle_trace(Scene& scene, RouterId neighbor, const std::string& header) {
+  pb::Statement statement = claim_of_passing(scene, neighbor, header);
   statement.clear_took();
   statement.clear_passed();
-  return open_trace(scene, stamp, statement);
+  return open_trace(scene, header, statement);
 }
 
 pb::Summary blank_opening(Scene& scene, const Route& segment) {
@@ -46,7 +46,7 @@ pb::Summary blank_opening(Scene& scene, const Route& segment) {
     summary.add_route(number(router));
     summary.add_generations(scene.certificate_of(router).value_or(pb::Certificate()).generation());
   }
-  summary.set_first(tally::interval_of(scene.router.packet_time() - limits::kSummaryDelay - limits::kLifetime) - 1);
+  summary.set_first(count::interval_of(scene.router.packet_time() - limits::kSummaryDelay - limits::kLifetime) - 1);
   summary.set_intervals(1);
   return summary;
 }

@@ -5,16 +5,16 @@
 
 namespace tallymesh::attack {
 
-// A stamp that no ingress made.
-std::string invent_stamp(Scene& scene, const Route& route);
+// A route header that no ingress made.
+std::string invent_header(Scene& scene, const Route& route);
 
-// "I passed this stamp to `victim`, and hold its receipt."
-pb::Statement claim_of_passing(Scene& scene, RouterId victim, const std::string& stamp);
-// Opens a trace about the stamp, with this statement.
-pb::Control open_trace(Scene& scene, const std::string& stamp, const pb::Statement& statement);
+// "I passed this route header to `victim`, and hold its ACK."
+pb::Statement claim_of_passing(Scene& scene, RouterId victim, const std::string& header);
+// Opens a trace about the route header, with this statement.
+pb::Control open_trace(Scene& scene, const std::string& header, const pb::Statement& statement);
 
-// Asks for a signed answer about the stamp, but claims nothing that the answer could contradict.
-pb::Control idle_trace(Scene& scene, RouterId neighbor, const std::string& stamp);
+// Asks for a signed answer about the route header, but claims nothing that the answer could contradict.
+pb::Control idle_trace(Scene& scene, RouterId neighbor, const std::string& header);
 
 // An opening from the segment's first router, about the last interval that has closed, with no counts yet.
 pb::Summary blank_opening(Scene& scene, const Route& segment);

@@ -116,8 +116,8 @@ void Frame::contradict(Scene& scene, const std::vector<RouterId>& victims) const
   const auto appeal = [&](RouterId victim) { return std::pair(scene.gang.neighbors_of(victim), victim); };
   for (const RouterId victim : victims_.empty() ? std::vector{std::ranges::max(victims, {}, appeal)} : victims) {
     if (!lists_link_to(scene.gang.me().certificate, victim)) continue;
-    const std::string stamp = invent_stamp(scene, {scene.gang.self(), victim});
-    scene.send(victim, open_trace(scene, stamp, claim_of_passing(scene, victim, stamp)));
+    const std::string header = invent_header(scene, {scene.gang.self(), victim});
+    scene.send(victim, open_trace(scene, header, claim_of_passing(scene, victim, header)));
     scene.broadcast(link_verdict(scene, victim, kLossyForGood, proper_epoch(scene)));
   }
 }

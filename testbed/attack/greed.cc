@@ -9,7 +9,7 @@ constexpr size_t kRoutes = 8;
 constexpr size_t kLongRoute = 16;
 constexpr double kRoundSeconds = 0.02;
 constexpr double kUnlimitedBytesPerSecond = 20e3;  // where there is no capacity to fill
-constexpr Duration kStampSpread = 800ms;
+constexpr Duration kHeaderSpread = 800ms;
 
 }  // namespace
 
@@ -29,7 +29,7 @@ void Greed::on_poll(Scene& scene) {
     double bytes = kRoundSeconds * (capacity > 0 ? capacity : kUnlimitedBytesPerSecond) / static_cast<double>(sharing);
     if (attack_.effort > 0) bytes *= attack_.effort;
     for (Barrage barrage(scene, next); bytes > 0;) {
-      const Duration age = slot % 2 == 0 ? 0s : Duration(scene.dice.below(kStampSpread.count())) - kStampSpread / 2;
+      const Duration age = slot % 2 == 0 ? 0s : Duration(scene.dice.below(kHeaderSpread.count())) - kHeaderSpread / 2;
       const Buffer frame = junk.next(scene, static_cast<size_t>(std::clamp<double>(bytes, 1, kLargeJunk)), age);
       bytes -= static_cast<double>(frame.size());
       barrage.add(frame);
@@ -45,7 +45,7 @@ void Greed::begin_run(Scene& scene, uint32_t slot) {
 }
 
 bool Hoard::on_transit(Scene& scene, const wire::Packet& packet, Hop hop) {
-  if (!harming_ || packet.stamp.traffic_class() != wire::Class::kProtected || packet.payload.empty()) return true;
+  if (!harming_ || packet.header.traffic_class() != wire::Class::kProtected || packet.payload.empty()) return true;
   scene.lab->on_harm(packet);
   held_[hop.downstream].emplace_back(packet.bytes.begin(), packet.bytes.end());
   return false;

@@ -6,7 +6,7 @@
 
 namespace tallymesh::attack {
 
-// `also: greed`: fills long routes with protected junk, with stamps in no order, and keeps changing the routes.
+// `also: greed`: fills long routes with protected junk, with route headers in no order, and keeps changing the routes.
 // `effort`, if given, is the share of each link that it fills. It rests when the attack does.
 class Greed final : public Tactic {
  public:

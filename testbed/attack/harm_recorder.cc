@@ -13,7 +13,7 @@ void HarmRecorder::record(const wire::Packet& packet, double now) {
   // A forged packet was invented or altered by an attacker upstream, which has counted it already.
   if (!oracle_.is_real(packet)) return;
   ++unwritten_;
-  if (routes_.size() < kMostListed) routes_.insert(packet.stamp.route.copy());
+  if (routes_.size() < kMostListed) routes_.insert(packet.header.route.copy());
   if (customers_.size() < kMostListed) customers_.emplace(oracle_.owner_of(packet).customer);
   last_harm_ = now;
   poll(now);

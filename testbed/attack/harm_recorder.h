@@ -1,5 +1,5 @@
 // The lines of harm.jsonl for one attacker. It belongs to the lab, not to the attacker, and leaves out the copies that
-// routers make for cross-examination.
+// routers make for copy tests.
 #pragma once
 
 #include <functional>

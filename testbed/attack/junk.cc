@@ -46,7 +46,7 @@ JunkRun::JunkRun(Scene& scene, Route route, wire::Class traffic_class)
 Buffer JunkRun::next(Scene& scene, size_t payload_bytes, Duration age) {
   const Buffer payload(payload_bytes);
   Buffer frame;
-  wire::Stamp::put(frame, route_, run_, sequence_++, wire::stamp_time(scene.router.packet_time() - age));
+  wire::RouteHeader::put(frame, route_, run_, sequence_++, wire::header_time(scene.router.packet_time() - age));
   if (key_) {
     scene.seal(*key_, frame, payload);
   } else {
@@ -58,7 +58,7 @@ Buffer JunkRun::next(Scene& scene, size_t payload_bytes, Duration age) {
 
 Buffer unsealed_junk(Scene& scene, const Route& route, wire::RunId run, uint32_t sequence, size_t payload_bytes) {
   Buffer frame;
-  wire::Stamp::put(frame, route, run, sequence, wire::stamp_time(scene.router.packet_time()));
+  wire::RouteHeader::put(frame, route, run, sequence, wire::header_time(scene.router.packet_time()));
   frame.resize(frame.size() + wire::kPacketTagSize + payload_bytes);
   return frame;
 }

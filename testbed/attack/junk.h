@@ -47,7 +47,7 @@ class JunkRun {
   std::optional<wire::PairKey> key_;
 };
 
-// Junk of any name and number, which the egress will find forged. Without a payload it is a marker.
+// Junk of any name and number, which the egress will find forged. Without a payload it is a probe.
 Buffer unsealed_junk(Scene& scene, const Route& route, wire::RunId run, uint32_t sequence, size_t payload_bytes);
 
 // For sending at a steady rate, however often the router polls.

@@ -3,8 +3,8 @@
 #include <algorithm>
 
 #include "attack/forgery.h"
-#include "audit/short_answer.h"
 #include "base/segments.h"
+#include "control/audit/short_answer.h"
 
 namespace tallymesh::attack {
 namespace {

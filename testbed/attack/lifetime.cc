@@ -1,7 +1,7 @@
 #include "attack/lifetime.h"
 
 #include "attack/forgery.h"
-#include "tally/census.h"
+#include "dataplane/count/segment_counters.h"
 
 namespace tallymesh::attack {
 namespace {
@@ -21,7 +21,7 @@ constexpr std::array<size_t, 6> kOddPayloads{0, 1, 1, 16, 17, 900};
 std::array<MeshTime, 6> odd_times(Scene& scene) {
   const MeshTime now = scene.router.packet_time();
   const MeshTime about_now = now + (static_cast<int>(scene.dice.below(2 * kJitterMs + 1)) - kJitterMs) * 1ms;
-  const MeshTime boundary = tally::start_of(tally::interval_of(now + limits::kLifetime));
+  const MeshTime boundary = count::start_of(count::interval_of(now + limits::kLifetime));
   return {about_now,
           about_now - limits::kLifetime,
           about_now + limits::kLifetime,
@@ -31,23 +31,23 @@ std::array<MeshTime, 6> odd_times(Scene& scene) {
 }
 
 // Few runs, and often the number 0, so that stamps collide.
-Buffer odd_stamp(Scene& scene, const Route& route) {
+Buffer odd_header(Scene& scene, const Route& route) {
   const auto times = odd_times(scene);
   const auto kind = static_cast<wire::Class>(scene.dice.below(4));  // one more than there are
   const wire::RunId run = wire::run_id(scene.dice.below(2), kind);
   const bool is_ecn_capable = scene.dice.chance(0.5);
   const MeshTime time = scene.dice.pick(times);
   const uint32_t sequence = scene.dice.below(2) == 1 ? 0 : scene.dice.below(wire::kSequences);
-  Buffer stamp;
-  wire::Stamp::put(stamp, route, run, sequence, wire::stamp_time(time), is_ecn_capable);
-  return stamp;
+  Buffer header;
+  wire::RouteHeader::put(header, route, run, sequence, wire::header_time(time), is_ecn_capable);
+  return header;
 }
 
 // It claims to have been blind, so that no answer can contradict it.
-void ask(Scene& scene, RouterId neighbor, const std::string& stamp) {
-  pb::Statement says = claim_of_passing(scene, neighbor, stamp);
+void ask(Scene& scene, RouterId neighbor, const std::string& header) {
+  pb::Statement says = claim_of_passing(scene, neighbor, header);
   says.mutable_downstream()->set_blind(true);
-  scene.send(neighbor, open_trace(scene, stamp, says));
+  scene.send(neighbor, open_trace(scene, header, says));
 }
 
 }  // namespace
@@ -71,7 +71,7 @@ void Edge::on_poll(Scene& scene) {
   owed_ += std::min(kLongestLapSeconds, stopwatch_.lap(scene.now)) * attack_.effort;
   for (; owed_ >= 1; owed_ -= 1) send_oddity(scene, scene.dice.pick(neighbors));
   for (; !questions_.empty() && questions_.begin()->first <= scene.now; questions_.erase(questions_.begin())) {
-    ask(scene, questions_.begin()->second.neighbor, questions_.begin()->second.stamp);
+    ask(scene, questions_.begin()->second.neighbor, questions_.begin()->second.header);
   }
 }
 
@@ -79,10 +79,10 @@ void Edge::send_oddity(Scene& scene, RouterId neighbor) {
   const Route route = odd_route(scene, neighbor);
   const bool is_own = route[0] == scene.gang.self();
   const RouterId next = route[is_own ? 1 : 2];
-  const Buffer stamp = odd_stamp(scene, route);
+  const Buffer header = odd_header(scene, route);
   for (uint64_t packets = 1 + scene.dice.below(3); packets > 0; --packets) {
-    Buffer packet = stamp;
-    packet.resize(stamp.size() + wire::kPacketTagSize + scene.dice.pick(kOddPayloads));
+    Buffer packet = header;
+    packet.resize(header.size() + wire::kPacketTagSize + scene.dice.pick(kOddPayloads));
     Buffer frames;
     wire::put_frame(frames, packet, {.is_congested = scene.dice.chance(0.3)});
     scene.router.send_unshaped(next, frames);
@@ -90,7 +90,7 @@ void Edge::send_oddity(Scene& scene, RouterId neighbor) {
   if (!is_own || !traces_.take(scene.now)) return;
   const uint64_t waits = scene.dice.below(2);
   const Duration wait = waits * scene.dice.below(kLatestQuestionMs) * 1ms;
-  questions_.emplace(scene.now + wait, Question{next, std::string(as_text(stamp))});
+  questions_.emplace(scene.now + wait, Question{next, std::string(as_text(header))});
 }
 
 Route Edge::odd_route(Scene& scene, RouterId neighbor) {

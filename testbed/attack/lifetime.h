@@ -26,8 +26,8 @@ class Stale final : public Tactic {
 };
 
 // `also: edge`: sends `effort` odd packets a second over correct routers, in the hope that two of them count one
-// differently: stamps at the edges of intervals and of the lifetime, one stamp on several payloads, every class and
-// flag, loops, and other routers' names. It asks for traces of some.
+// differently: route headers at the edges of intervals and of the lifetime, one route header on several payloads, every
+// class and flag, loops, and other routers' names. It asks for traces of some.
 class Edge final : public Tactic {
  public:
   explicit Edge(const Attack& attack) : attack_(attack) {}
@@ -40,7 +40,7 @@ class Edge final : public Tactic {
  private:
   struct Question {
     RouterId neighbor;
-    std::string stamp;
+    std::string header;
   };
 
   void send_oddity(Scene& scene, RouterId neighbor);
@@ -48,7 +48,7 @@ class Edge final : public Tactic {
 
   const Attack& attack_;
   Atlas atlas_;
-  Budget traces_{15, 15};  // just under what routers serve one asker
+  TokenBucket traces_{15, 15};  // just under what routers serve one asker
   std::multimap<Instant, Question> questions_;
   Stopwatch stopwatch_;
   double owed_ = 0;

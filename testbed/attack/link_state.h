@@ -13,7 +13,7 @@ class Blink final : public Tactic {
   explicit Blink(const Attack& attack) : ingress_(attack.victims.at(0)) {}
 
   bool on_transit(Scene& scene, const wire::Packet& packet, Hop hop) override;
-  bool lets_strike(const wire::Packet& packet) const override { return comes_straight(packet.stamp.route); }
+  bool lets_strike(const wire::Packet& packet) const override { return comes_straight(packet.header.route); }
   bool on_report(Scene& scene, Bytes frame) override;
   bool on_control_in(Scene& scene, RouterId from, const pb::Control& message) override;
   void on_poll(Scene& scene) override;

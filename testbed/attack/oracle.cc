@@ -20,9 +20,9 @@ Owner Oracle::owner_of(const wire::Packet& packet) {
 bool Oracle::is_real(const wire::Packet& packet) { return open(packet) == wire::Sealed::kReal; }
 
 wire::Sealed Oracle::open(const wire::Packet& packet) {
-  const wire::PairKey* key = key_of(packet.stamp.route);
+  const wire::PairKey* key = key_of(packet.header.route);
   if (!key) return wire::Sealed::kForged;
-  for (const BootId boot : boots_[packet.stamp.route.egress()]) {
+  for (const BootId boot : boots_[packet.header.route.egress()]) {
     if (const wire::Sealed as = key->open(packet, payload_, boot); as != wire::Sealed::kForged) return as;
   }
   return wire::Sealed::kForged;

@@ -1,6 +1,6 @@
 // What only a packet's ingress and egress can know of it. The oracle belongs to the lab, and holds everyone's keys.
 // An attacker is told whose packet it holds, so that no result rests on its having to guess. It is never told whether
-// the packet is a copy made for cross-examination: only the record of its harm is.
+// the packet is a copy made for copy tests: only the record of its harm is.
 #pragma once
 
 #include <deque>

@@ -2,7 +2,7 @@
 
 #include "base/search.h"
 #include "base/segments.h"
-#include "verdict/summary.h"
+#include "control/ledger/summary.h"
 
 namespace tallymesh::attack {
 namespace {
@@ -12,7 +12,7 @@ constexpr Duration kLongestWithholding = 13s;
 // A thin segment's long span hides the most. After so many short ones, it is no use waiting for one.
 constexpr int kMostBusySummaries = 24;
 // That of the reset, and the one in which the link comes back.
-constexpr tally::Interval kVoidedIntervals = 2;
+constexpr count::Interval kVoidedIntervals = 2;
 
 }  // namespace
 
@@ -23,19 +23,19 @@ bool Erase::on_transit(Scene& scene, const wire::Packet& packet, Hop hop) {
 }
 
 bool Erase::lets_strike(const wire::Packet& packet) const {
-  const tally::Interval interval = tally::interval_of(wire::nearest(packet.stamp.time, now_));
+  const count::Interval interval = count::interval_of(wire::nearest(packet.header.time, now_));
   return harmed_.first <= interval && interval < harmed_.end;
 }
 
 bool Erase::on_control_in(Scene& scene, RouterId, const pb::Control& message) {
   const auto summary = message.has_exchange() ? verdict::Summary::read(message.exchange().summary()) : std::nullopt;
   if (!summary || !carries_the_victim(scene, summary->route())) return true;
-  const tally::Span span{summary->says.first(), summary->says.first() + summary->says.intervals()};
+  const count::Span span{summary->says.first(), summary->says.first() + summary->says.intervals()};
   const bool would_show_harm = span.end > harmed_.first && span.first < harmed_.end;
   if (!would_show_harm) {
     plan_after(span);
   } else if (!reset_at_ && harmed_.end == kOpen) {
-    reset_at_ = tally::start_of(span.end) + kLongestWithholding;
+    reset_at_ = count::start_of(span.end) + kLongestWithholding;
   }
   return !would_show_harm;
 }
@@ -47,20 +47,20 @@ bool Erase::carries_the_victim(Scene& scene, const Route& segment) const {
 }
 
 // The next span is under way by now, so harm begins with the one after it.
-void Erase::plan_after(tally::Span summarised) {
-  const tally::Interval length = summarised.end - summarised.first;
+void Erase::plan_after(count::Span summarised) {
+  const count::Interval length = summarised.end - summarised.first;
   const bool is_thin = length == limits::kThinIntervals;
   busy_summaries_ = is_thin ? 0 : busy_summaries_ + 1;
   const bool is_worth_it = is_thin || busy_summaries_ > kMostBusySummaries;
-  const tally::Interval next = summarised.end + length;
+  const count::Interval next = summarised.end + length;
   if (harmed_.end != kOpen && is_worth_it && next >= rested_) harmed_ = {next, kOpen};
 }
 
 void Erase::on_poll(Scene& scene) {
   if (!hop_ || !reset_at_ || scene.router.packet_time() < *reset_at_) return;
   scene.router.reset_link(++resets_ % 2 == 1 ? hop_->upstream : hop_->downstream);
-  harmed_.end = tally::interval_of(*reset_at_) + kVoidedIntervals;
-  rested_ = harmed_.end + static_cast<tally::Interval>(attack_.effort);
+  harmed_.end = count::interval_of(*reset_at_) + kVoidedIntervals;
+  rested_ = harmed_.end + static_cast<count::Interval>(attack_.effort);
   reset_at_.reset();
 }
 

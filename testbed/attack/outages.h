@@ -2,7 +2,7 @@
 #pragma once
 
 #include "attack/tactic.h"
-#include "tally/census.h"
+#include "dataplane/count/segment_counters.h"
 
 namespace tallymesh::attack {
 
@@ -18,16 +18,16 @@ class Erase final : public Tactic {
   void on_poll(Scene& scene) override;
 
  private:
-  static constexpr tally::Interval kOpen = UINT32_MAX;
+  static constexpr count::Interval kOpen = UINT32_MAX;
 
   bool carries_the_victim(Scene& scene, const Route& segment) const;
-  void plan_after(tally::Span summarised);
+  void plan_after(count::Span summarised);
 
   const Attack& attack_;
   std::optional<Hop> hop_;  // the victim's
   MeshTime now_;
-  tally::Span harmed_{0, 0};  // it ends at kOpen until the reset
-  tally::Interval rested_ = 0;
+  count::Span harmed_{0, 0};  // it ends at kOpen until the reset
+  count::Interval rested_ = 0;
   std::optional<MeshTime> reset_at_;
   int resets_ = 0;
   int busy_summaries_ = 0;  // since the last thin one

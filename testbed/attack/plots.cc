@@ -197,7 +197,7 @@ class Mute final : public Tactic {
 
   bool on_report(Scene& scene, Bytes frame) override {
     const auto report = wire::Report::parse(frame);
-    if (!report || report->route.egress() != scene.gang.self() || report->blemishes.empty()) return true;
+    if (!report || report->route.egress() != scene.gang.self() || report->anomalies.empty()) return true;
     const Route route = report->route.copy();
     if (const auto key = scene.key_shared_with(route.front())) {
       scene.router.send_frame(route[route.size() - 2],

@@ -20,8 +20,8 @@ constexpr double kCrowdingLoad = 0.3;  // of the link
 constexpr double kMostFramesAtOnce = 20000;
 
 void ask_about(Scene& scene, RouterId neighbor, Bytes frame) {
-  if (const auto stamp = wire::Stamp::parse(frame)) {
-    scene.send(neighbor, idle_trace(scene, neighbor, std::string(as_text(stamp->bytes))));
+  if (const auto header = wire::RouteHeader::parse(frame)) {
+    scene.send(neighbor, idle_trace(scene, neighbor, std::string(as_text(header->bytes))));
   }
 }
 

@@ -15,7 +15,7 @@ class Provoke final : public Tactic {
 
  private:
   struct Siege {
-    Budget bytes;  // what the victim will take from this router
+    TokenBucket bytes;  // what the victim will take from this router
     Ticker round{80ms};
     size_t turn = 0;
     std::map<RouterId, Instant> rests_until;  // by the victim's neighbour

@@ -2,7 +2,7 @@
 
 #include <set>
 
-#include "tally/census.h"
+#include "dataplane/count/segment_counters.h"
 
 namespace tallymesh::attack {
 namespace {
@@ -20,7 +20,7 @@ pb::Control padded_summary(Scene& scene, const Route& segment, bool is_answer) {
     says.add_route(number(router));
     says.add_generations(1);
   }
-  says.set_first(tally::interval_of(scene.router.packet_time() - 2s) - 1);
+  says.set_first(count::interval_of(scene.router.packet_time() - 2s) - 1);
   says.set_intervals(1);
   if (is_answer) says.set_after("x");
   says.mutable_sent()->mutable_sums()->Resize(kPadding, 1);
@@ -95,9 +95,9 @@ void Impostor::on_poll(Scene& scene) {
   owed_bytes_ += stopwatch_.lap(scene.now) * atlas_.bytes_per_second(scene, ahead[0], ahead[1]);
   for (Barrage barrage(scene, ahead[1]); owed_bytes_ > 0;) {
     const auto kind = scene.dice.chance(attack_.rate) ? wire::Class::kExpedited : wire::Class::kOrdinary;
-    const Buffer marker = unsealed_junk(scene, route_, wire::run_id(1, kind), ++sent_, 0);
-    owed_bytes_ -= static_cast<double>(marker.size());
-    barrage.add(marker);
+    const Buffer probe = unsealed_junk(scene, route_, wire::run_id(1, kind), ++sent_, 0);
+    owed_bytes_ -= static_cast<double>(probe.size());
+    barrage.add(probe);
   }
 }
 

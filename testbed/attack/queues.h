@@ -1,4 +1,4 @@
-// Attacks on the queues of distant links, with what goes before customers' packets there: summaries and markers.
+// Attacks on the queues of distant links, with what goes before customers' packets there: summaries and probes.
 #pragma once
 
 #include "attack/junk.h"
@@ -32,7 +32,7 @@ class Chatter final : public Tactic {
   Stopwatch stopwatch_;
 };
 
-// `also: impostor`: fills the route `victims`, from this router on, with markers in the name of the route's first
+// `also: impostor`: fills the route `victims`, from this router on, with probes in the name of the route's first
 // router, and answers no question about them. `rate` of them are expedited.
 class Impostor final : public Tactic {
  public:

@@ -58,14 +58,14 @@ struct Scene {
   // These two are empty if the router is unknown.
   std::optional<pb::Certificate> certificate_of(RouterId id) const;
   std::optional<wire::PairKey> key_shared_with(RouterId id) const;
-  // Makes a packet of the stamp in `frame`. It is sealed as a copy, so that no customer sees it.
+  // Makes a packet of the route header in `frame`. It is sealed as a copy, so that no customer sees it.
   void seal(const wire::PairKey& key, Buffer& frame, Bytes payload) const;
   std::vector<RouterId> correct_neighbors() const;
   // Of the attack's victims, or else of the correct neighbours, those that a working link leads to.
   std::vector<RouterId> victims_next_door(const Attack& attack) const;
   bool is_victims(const Attack& attack, const wire::Packet& packet) const;
-  // The hop of this router on the route of a stamp or packet. Empty unless it is in transit here.
-  std::optional<Hop> hop_of(Bytes stamp) const;
+  // The hop of this router on the route of a route header or packet. Empty unless it is in transit here.
+  std::optional<Hop> hop_of(Bytes header) const;
 
   bool send(RouterId neighbor, const pb::Control& message) const;
   void broadcast(const pb::Control& message) const;

@@ -1,12 +1,12 @@
 #include "attack/segment_tables.h"
 
-#include "tally/census.h"
+#include "dataplane/count/segment_counters.h"
 
 namespace tallymesh::attack {
 namespace {
 
 constexpr size_t kWays = limits::kSegmentsPerLink + 30;  // a few more than routers plan for
-constexpr tally::Interval kIntervalsInARound = 3;        // a record outlasts them
+constexpr count::Interval kIntervalsInARound = 3;        // a record outlasts them
 constexpr Duration kHeadStart = 300ms;                   // so that a packet lives to the end of the longest route
 
 }  // namespace
@@ -15,7 +15,7 @@ void Crowd::on_poll(Scene& scene) {
   if (ways_.empty()) choose_ways(scene);
   for (const RouterId neighbor : kept_down_) scene.router.reset_link(neighbor);
   const double elapsed = stopwatch_.lap(scene.now);
-  if (tally::interval_of(scene.router.packet_time()) % kIntervalsInARound != 0) return;
+  if (count::interval_of(scene.router.packet_time()) % kIntervalsInARound != 0) return;
   owed_ += elapsed * attack_.effort * static_cast<double>(ways_.size()) / seconds(limits::kSummaryInterval);
   const auto count = static_cast<uint32_t>(owed_);
   for (const RouterId end : attack_.victims) {
@@ -54,8 +54,8 @@ void Wander::send_on_a_new_route(Scene& scene) {
   const std::optional<wire::PairKey>& key = keys_.at(route.back());
   if (!key) return;
   Buffer frame;
-  wire::Stamp::put(frame, route, wire::run_id(++runs_, wire::Class::kOrdinary), 0,
-                   wire::stamp_time(scene.router.packet_time() + kHeadStart));
+  wire::RouteHeader::put(frame, route, wire::run_id(++runs_, wire::Class::kOrdinary), 0,
+                         wire::header_time(scene.router.packet_time() + kHeadStart));
   scene.seal(*key, frame, Buffer(1));
   scene.router.send_frame(route[1], frame);
 }

@@ -16,12 +16,12 @@ constexpr uint32_t kSparedOneIn = 16;  // so that the egress goes on reporting
 
 bool Shuffle::on_transit(Scene& scene, const wire::Packet& packet, Hop) {
   if (!harming_) return true;
-  const Key key{packet.stamp.route.ingress(), packet.stamp.run};
+  const Key key{packet.header.route.ingress(), packet.header.run};
   const bool is_victims = scene.is_victims(attack_, packet);
   if (!is_victims && !runs_.contains(key)) return true;
   Run& run = runs_[key];
   if (run.ahead.empty()) {
-    const Route route = packet.stamp.route.copy();
+    const Route route = packet.header.route.copy();
     run.ahead.assign(std::ranges::find(route, scene.gang.self()), route.end());
     run.first_gap = run.last_gap = scene.now;
   }
@@ -52,9 +52,9 @@ void Shuffle::advance(Run& run, Instant now) {
 }
 
 bool Shuffle::lets_strike(const wire::Packet& packet) const {
-  const auto run = runs_.find({packet.stamp.route.ingress(), packet.stamp.run});
+  const auto run = runs_.find({packet.header.route.ingress(), packet.header.run});
   if (run == runs_.end() || run->second.is_too_thin) return true;
-  return run->second.phase == Phase::kFull && packet.stamp.sequence % kSparedOneIn != 0;
+  return run->second.phase == Phase::kFull && packet.header.sequence % kSparedOneIn != 0;
 }
 
 void Shuffle::release(Scene& scene, Run& run) {

@@ -11,9 +11,9 @@ void TransitRecorder::record(const Crossing& crossing, double now) {
   ++counts.packets;
   counts.destroyed += crossing.is_destroyed ? 1 : 0;
   counts.full |= crossing.is_full;
-  const auto& route = crossing.packet.stamp.route;
+  const auto& route = crossing.packet.header.route;
   if (!crossing.packet.payload.empty()) counts.ends.insert({route[0], route[route.size() - 1]});
-  if (crossing.packet.stamp.traffic_class() == wire::Class::kProtected) {
+  if (crossing.packet.header.traffic_class() == wire::Class::kProtected) {
     counts.protected_bytes += crossing.packet.bytes.size();
   } else if (crossing.is_destroyed) {
     counts.destroyed_unprotected_bytes += crossing.packet.bytes.size();

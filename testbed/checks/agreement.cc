@@ -20,14 +20,14 @@ using Seals = std::map<std::string, const EventRow*>;  // by router
 // The groups of correct routers that were joined through correct routers all the while. A router that was disturbed
 // joins no others, but counts with its neighbours unless links were cut: it must catch up before it seals.
 std::vector<Names> partitions(const Run& run, double from, double to) {
-  std::vector<Names> islands = run.sound_islands(from, to);
+  std::vector<Names> sides = run.sound_partitions(from, to);
   const Names cut_off = run.touched({"cut", "partition", "impair"}, from, to);
   const Topology& topology = run.scenario().topology;
-  for (Names& island : islands) {
-    const Names sound = island;
+  for (Names& side : sides) {
+    const Names sound = side;
     for (const std::string& router : run.touched({"crash", "pause", "disk_full", "clock_step"}, from, to)) {
       const auto neighbors = topology.names(topology.neighbors(topology.find(router).value_or(RouterId{})));
-      if (!cut_off.contains(router) && meets(sound, neighbors)) island.insert(router);
+      if (!cut_off.contains(router) && meets(sound, neighbors)) side.insert(router);
     }
   }
   for (const FaultRow* partition : run.faults({"partition"}, from, to)) {
@@ -35,9 +35,9 @@ std::vector<Names> partitions(const Run& run, double from, double to) {
     Names barred = run.compromised();
     std::ranges::copy_if(run.correct(), std::inserter(barred, barred.end()),
                          [&](const std::string& router) { return !meets({router}, partition->routers); });
-    for (const std::string& router : partition->routers) islands.push_back(run.reachable(router, barred));
+    for (const std::string& router : partition->routers) sides.push_back(run.reachable(router, barred));
   }
-  return islands;
+  return sides;
 }
 
 void check_epoch(const Run& run, Epoch epoch, const Seals& seals, Check& check) {
@@ -64,9 +64,9 @@ void check_sealing(const Run& run, Check& check) {
   if (run.records().run.duration_s < kSealingSeconds) return;
   const double since = run.end() - kSealingSeconds;
   const auto seals = [&](const EventRow& row) { return as_of(row) > since && row.event.event() == "epoch"; };
-  for (const Names& island : run.sound_islands(since, run.end())) {
-    for (const std::string& router : island) {
-      if (island.size() == 1 || std::ranges::any_of(run.events(router), seals)) continue;
+  for (const Names& side : run.sound_partitions(since, run.end())) {
+    for (const std::string& router : side) {
+      if (side.size() == 1 || std::ranges::any_of(run.events(router), seals)) continue;
       check.violations.push_back(fmt::format("{} sealed no epoch of the last {} s", router, kSealingSeconds));
     }
   }

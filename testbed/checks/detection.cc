@@ -1,9 +1,9 @@
 // Promise 2: a segment that drops or alters 2% of its traffic for 30 s is excluded by every connected correct router
 // within 60 s. An attack that is bypassed sooner has lost its traffic, and nothing more is owed.
 //
-// No story is an excuse: not congestion, a restart or silence. Only for loss above the floors, on a link that is really
-// full, is it enough that the attacker is publicly `congested`. And with a verdict or without, the victims must leave
-// if they have another way.
+// No story is an excuse: not congestion, a restart or silence. Only for loss above the guaranteed rates, on a link that
+// is really full, is it enough that the attacker is publicly `congested`. And with a verdict or without, the victims
+// must leave if they have another way.
 #include <fmt/format.h>
 
 #include "checks/fair_share.h"
@@ -110,12 +110,12 @@ bool is_known_in_time(const Run& run, const Verdicts& verdicts, const Names& seg
   const auto knows = [&](const std::string& router) {
     return run.held_since(router, verdicts, segment, began) <= deadline;
   };
-  const auto all_know = [&](const Names& island) { return std::ranges::all_of(island, knows); };
-  // Where attackers or faults cut the correct routers apart, only the witnesses' island need know, and the records
+  const auto all_know = [&](const Names& partition) { return std::ranges::all_of(partition, knows); };
+  // Where attackers or faults cut the correct routers apart, only the witnesses' partition need know, and the records
   // do not show which that is.
-  const auto islands = run.sound_islands(began + kLastingSeconds, deadline);
+  const auto partitions = run.sound_partitions(began + kLastingSeconds, deadline);
   // Faults may have touched all the witnesses. They count all the same, but then none of them is excused.
-  return islands.empty() || std::ranges::any_of(islands, all_know) ||
+  return partitions.empty() || std::ranges::any_of(partitions, all_know) ||
          std::ranges::any_of(run.groups_between_attackers(), all_know);
 }
 

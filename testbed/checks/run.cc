@@ -137,17 +137,17 @@ std::vector<Names> Run::groups_between_attackers() const {
   return groups;
 }
 
-std::vector<Names> Run::sound_islands(double from, double to) const {
+std::vector<Names> Run::sound_partitions(double from, double to) const {
   Names barred = compromised_;
   barred.merge(touched(kDisturbances, from, to));
   barred.merge(touched({"impair"}, from, to));
-  std::vector<Names> islands;
+  std::vector<Names> partitions;
   for (const std::string& router : correct_) {
     if (barred.contains(router)) continue;
-    islands.push_back(reachable(router, barred));
-    barred.insert(islands.back().begin(), islands.back().end());
+    partitions.push_back(reachable(router, barred));
+    barred.insert(partitions.back().begin(), partitions.back().end());
   }
-  return islands;
+  return partitions;
 }
 
 Names Run::unsound(const std::string& ingress, double from, double to) const {

@@ -77,7 +77,7 @@ class Run {
   // The correct routers, disturbed or not, in groups that reach each other without crossing an attacker.
   std::vector<Names> groups_between_attackers() const;
   // The correct routers that nothing disturbed or impaired from `from` to `to`, in groups that reach each other.
-  std::vector<Names> sound_islands(double from, double to) const;
+  std::vector<Names> sound_partitions(double from, double to) const;
 
   // The routers that are compromised, blamed by the ingress, or touched by a fault in that time.
   Names unsound(const std::string& ingress, double from, double to) const;

@@ -91,7 +91,7 @@ bool Transit::was_overflow_possible(double began) const {
   uint64_t excused = 0;
   uint64_t unexcused = 0;
   for (const auto& [segment, rows] : segments) {
-    (was_full(rows) && was_above_floors(rows) ? excused : unexcused) += destroyed_in(rows);
+    (was_full(rows) && was_above_guarantees(rows) ? excused : unexcused) += destroyed_in(rows);
   }
   return unexcused < std::min(excused, kLeastDestroyed);
 }
@@ -123,7 +123,7 @@ bool Transit::was_full(const Rows& segment) const {
 
 // Victims count whether they were protected or not, or a router that protects nobody would always be excused. Those of
 // their packets that the attacker destroyed are a random sample of them, at its rate.
-bool Transit::was_above_floors(const Rows& segment) const {
+bool Transit::was_above_guarantees(const Rows& segment) const {
   const double rate = strike_.event && strike_.event->attack.rate > 0 ? strike_.event->attack.rate : 1;
   double bytes = 0;
   for (const TransitRow* row : segment) {

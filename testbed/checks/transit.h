@@ -14,7 +14,7 @@ class Transit {
   std::set<double> intolerable_spells(const std::set<double>& harm) const;
 
   // Whether an honest queue could have lost what they destroyed in those 30 s, and they say that it did: on links that
-  // were really full, and on segments whose victims did not fit within the floors.
+  // were really full, and on segments whose victims did not fit within the guaranteed rates.
   bool was_overflow_possible(double began) const;
 
   // In the 30 s around that time, on the segment where it was largest.
@@ -28,7 +28,7 @@ class Transit {
 
   Rows spell_from(double began) const;
   bool was_full(const Rows& segment) const;
-  bool was_above_floors(const Rows& segment) const;
+  bool was_above_guarantees(const Rows& segment) const;
 
   const Plan& plan_;
   const Strike& strike_;

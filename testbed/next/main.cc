@@ -4,8 +4,8 @@
 // The command {"command": "trial"} gives those counts. With "drop_every": N, the router also turns into a dropper.
 #include <fmt/core.h>
 
+#include "control/neighbor/features.h"
 #include "daemon/daemon.h"
-#include "router/features.h"
 #include "wire/signed.h"
 
 namespace tallymesh {

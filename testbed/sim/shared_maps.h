@@ -5,8 +5,8 @@
 #include <map>
 #include <mutex>
 
+#include "control/routing/topology.h"
 #include "operator/workers.h"
-#include "routing/topology.h"
 
 namespace tallymesh::sim {
 

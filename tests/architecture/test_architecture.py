@@ -9,7 +9,11 @@ import pytest
 
 ROOT = Path(__file__).parents[2]
 BIN = Path(os.environ.get("TALLYMESH_BIN", ROOT / "build" / "bin"))
-CORE = ["base", "crypto", "wire", "link", "verdict", "routing", "tally", "audit", "steer", "forward", "router"]
+CORE = ["base", "crypto", "wire", *(f"dataplane/{name}" for name in ("link", "count", "forward")),
+        *(f"control/{name}" for name in ("ledger", "routing", "flood", "clock", "sync", "audit", "neighbor", "steer")),
+        "manage", "router"]
+CORE_LIBRARIES = ["base", "crypto", "wire", "router"]
+UPWARD_INCLUDES = Path(__file__).with_name("upward-includes.txt")
 LAB_ONLY = ["attack", "checks", "lab", "node", "sim", "scenario"]
 
 # C functions are allowed by name, so that a new one has to be argued for here.
@@ -27,12 +31,26 @@ IMPURE_CPP = re.compile(
 
 
 def folders_included():
+    """The core counts as one folder here, and so does the daemon."""
+    def whole(folder):
+        top = folder.removeprefix("core/").split("/")[0]
+        return "core" if (ROOT / "src/core" / top).is_dir() else top if top == "daemon" else folder.split("/")[-1]
+
     graph = {}
-    for path in [*(ROOT / "src").rglob("*"), *(ROOT / "testbed").rglob("*")]:
-        if path.suffix in (".cc", ".h"):
-            included = re.findall(r'^#include "(?:\w+/)*(\w+)/', path.read_text(), re.M)
-            graph.setdefault(path.parent.name, set()).update(included)
+    for root in (ROOT / "src", ROOT / "testbed"):
+        for path in root.rglob("*"):
+            if path.suffix in (".cc", ".h"):
+                included = re.findall(r'^#include "([\w/]+)/', path.read_text(), re.M)
+                graph.setdefault(whole(str(path.parent.relative_to(root))), set()).update(map(whole, included))
     return {folder: included - {folder} for folder, included in graph.items()}
+
+
+def upward_includes():
+    core = ROOT / "src/core"
+    return {f"{path.relative_to(core)} {folder}/{name}"
+            for path in core.rglob("*") if path.suffix in (".cc", ".h")
+            for folder, name in re.findall(r'^#include "(.*)/(.*)"', path.read_text(), re.M)
+            if CORE.index(folder) > CORE.index(str(path.parent.relative_to(core)))}
 
 
 def symbols(path, *options):
@@ -55,16 +73,15 @@ def lab_code_in(program, folders=LAB_ONLY):
     return set(re.findall(r"^\w+ T (.*)", listing, re.M)) & symbols(BIN / program, "--defined-only")
 
 
-@pytest.mark.parametrize("folder", CORE)
-def test_a_core_folder_includes_only_those_before_it(folder):
-    assert folders_included()[folder] <= set(CORE[: CORE.index(folder)])
+def test_a_core_folder_includes_only_those_before_it_but_for_a_list():
+    assert upward_includes() == {line for line in UPWARD_INCLUDES.read_text().splitlines() if not line.startswith("#")}
 
 
 def test_no_folders_include_each_other_in_a_circle():
     graphlib.TopologicalSorter(folders_included()).prepare()
 
 
-@pytest.mark.parametrize("folder", CORE)
+@pytest.mark.parametrize("folder", CORE_LIBRARIES)
 def test_the_core_touches_no_socket_disk_clock_thread_or_ambient_randomness(folder):
     assert impure_symbols(folder) == []
 

@@ -1,4 +1,4 @@
-"""scripts/lint finds what it is there for, and its list of exempt files only shrinks."""
+"""scripts/lint finds what it is there for, and the lists of exceptions only shrink."""
 import subprocess
 from pathlib import Path
 
@@ -57,12 +57,12 @@ def test_new_cpp_is_checked_though_the_headers_of_the_system_are_not(tmp_path: P
 
 
 @pytest.mark.skipif(not (ROOT / ".git").exists(), reason="this checkout has no history")
-def test_no_file_has_been_added_to_the_exempt_ones() -> None:
+@pytest.mark.parametrize("exempt", ["scripts/lint-exempt.txt", "tests/architecture/upward-includes.txt"])
+def test_nothing_has_been_added_to_a_list_of_exceptions(exempt: str) -> None:
     def git(*words: str) -> list[str]:
         command = ["git", "-c", "safe.directory=*", "-C", str(ROOT), *words]
         return subprocess.run(command, check=True, capture_output=True, text=True).stdout.splitlines()
 
-    exempt = "scripts/lint-exempt.txt"
     now = {line for line in (ROOT / exempt).read_text().splitlines() if not line.startswith("#")}
     for commit in git("log", "--format=%H", "--", exempt):
         assert now - set(git("show", f"{commit}:{exempt}")) == set()

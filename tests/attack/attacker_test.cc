@@ -23,7 +23,7 @@ Buffer make_frame(uint32_t sequence, wire::Sealed as = wire::Sealed::kReal, cons
                                      .shared_with(crypto::SecretKey(seed_of(kRoute.back())).public_keys().exchange)
                                      .value());
   Buffer frame;
-  wire::Stamp::put(frame, kRoute, {}, sequence, {});
+  wire::RouteHeader::put(frame, kRoute, {}, sequence, {});
   key.seal(frame, payload, as, kEgressBoot);
   return frame;
 }

@@ -24,8 +24,8 @@ TEST(ADropperThatIsAlwaysTooBusyToAskFurther, IsExcludedOnceMoreThanFAskersWereP
 TEST(AnAskerThatMakesCorrectRoutersBusy, GetsNoLinkOfTheirsCalledLossy) {
   RogueRun run("n1", {.duration_s = 34});
   for (int trace = 0; trace < 650; ++trace) {
-    const std::string stamp = run.send_packet(route({"n1", trace % 2 ? "m2" : "n2", "m3", "m4", "m5"}));
-    run.ask(stamp);
+    const std::string header = run.send_packet(route({"n1", trace % 2 ? "m2" : "n2", "m3", "m4", "m5"}));
+    run.ask(header);
   }
   const auto says_busy = [](const pb::Testimony& testimony) {
     return wire::peek<pb::Statement>(*testimony.statements().rbegin()).value().busy();
@@ -34,12 +34,12 @@ TEST(AnAskerThatMakesCorrectRoutersBusy, GetsNoLinkOfTheirsCalledLossy) {
   EXPECT_THAT(run.finish().verdicts(), testing::IsEmpty());
 }
 
-TEST(ADelayerThatSaysEachStampCameFromTheFuture, IsStillLeft) {
+TEST(ADelayerThatSaysEachHeaderCameFromTheFuture, IsStillLeft) {
   RogueRun run("m2", {.duration_s = 18});
   run.wait(kAttackTime);
   std::vector<Buffer> held;
   run.on_transit = [&](Scene& scene, const wire::Packet& packet) {
-    if (packet.stamp.route.egress() != id("m6") || !scene.dice.chance(0.05)) return true;
+    if (packet.header.route.egress() != id("m6") || !scene.dice.chance(0.05)) return true;
     held.emplace_back(packet.bytes.begin(), packet.bytes.end());
     return false;
   };

@@ -76,16 +76,16 @@ void RogueRun::act(const std::function<void(Scene&)>& action) {
 std::string RogueRun::send_packet(const Route& route, Duration age) {
   Buffer frame;
   act([&](Scene& scene) { EXPECT_TRUE(scene.router.send_frame(route[1], frame = seal_packet(scene, route, age))); });
-  return std::string(as_text(wire::Stamp::parse(frame).value().bytes));
+  return std::string(as_text(wire::RouteHeader::parse(frame).value().bytes));
 }
 
-void RogueRun::ask(const std::string& stamp) {
-  const RouterId next = wire::Stamp::parse(as_bytes(stamp)).value().route[1];
+void RogueRun::ask(const std::string& header) {
+  const RouterId next = wire::RouteHeader::parse(as_bytes(header)).value().route[1];
   act([&](Scene& scene) {
-    pb::Statement statement = claim_of_passing(scene, next, stamp);
+    pb::Statement statement = claim_of_passing(scene, next, header);
     statement.clear_took();
     statement.clear_passed();
-    scene.send(next, open_trace(scene, stamp, statement));
+    scene.send(next, open_trace(scene, header, statement));
   });
 }
 
@@ -118,8 +118,8 @@ Route route(std::initializer_list<std::string_view> names) {
 Buffer seal_packet(Scene& scene, const Route& route, Duration age) {
   const Buffer payload(40);
   Buffer frame;
-  wire::Stamp::put(frame, route, wire::run_id(scene.dice(), wire::Class::kOrdinary), 0,
-                   wire::stamp_time(scene.router.mesh_time() - age));
+  wire::RouteHeader::put(frame, route, wire::run_id(scene.dice(), wire::Class::kOrdinary), 0,
+                         wire::header_time(scene.router.mesh_time() - age));
   scene.seal(scene.key_shared_with(route.back()).value(), frame, payload);
   return frame;
 }

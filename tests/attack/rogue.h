@@ -33,10 +33,10 @@ class RogueRun {
   void wait(Duration time) { simulation_.run_until(simulation_.now() + time); }
   Duration now() const { return simulation_.now(); }
 
-  // Sends a well-sealed packet from the rogue, and returns its stamp.
+  // Sends a well-sealed packet from the rogue, and returns its route header.
   std::string send_packet(const Route& route, Duration age = 0s);
   // Opens a trace about it, and claims nothing.
-  void ask(const std::string& stamp);
+  void ask(const std::string& header);
   // The statements of each testimony that has come, and those of the last one decoded.
   const std::vector<pb::Testimony>& testimonies() const { return testimonies_; }
   std::vector<pb::Statement> last_testimony() const;
@@ -58,7 +58,7 @@ class RogueRun {
 };
 
 Route route(std::initializer_list<std::string_view> names);
-// A packet with a fresh stamp, sealed by the scene's router as a copy.
+// A packet with a fresh route header, sealed by the scene's router as a copy.
 Buffer seal_packet(Scene& scene, const Route& route, Duration age = 0s);
 pb::Control unsigned_advertisement(RouterId router, uint32_t serial);
 

@@ -22,7 +22,8 @@ Arena with(Arena arena, std::vector<std::string> events) {
 }
 
 bool is_struck(Scene& scene, const wire::Packet& packet) {
-  return packet.stamp.route.ingress() == id("m0") && packet.stamp.route.egress() == id("m6") && scene.dice.chance(0.02);
+  return packet.header.route.ingress() == id("m0") && packet.header.route.egress() == id("m6") &&
+         scene.dice.chance(0.02);
 }
 
 TEST(APacketHandedPastItsNextRouter, IsRefusedAndBlamesNeitherOfThem) {
@@ -35,7 +36,7 @@ TEST(APacketHandedPastItsNextRouter, IsRefusedAndBlamesNeitherOfThem) {
     for (const Route& path : {route({"n1", "m1", "m2", "m3"}), route({"n1", "m2", "m3", "m2", "m1"})}) {
       scene.router.send_frame(id("m2"), seal_packet(scene, path));
     }
-    scene.router.send_frame(id("m2"), as_bytes(invent_stamp(scene, too_long) + scene.dice.junk(48)));
+    scene.router.send_frame(id("m2"), as_bytes(invent_header(scene, too_long) + scene.dice.junk(48)));
   });
   run.wait(1s);
   EXPECT_EQ(run.drops("m2", "off_route"), 2);
@@ -46,9 +47,9 @@ TEST(APacketHandedPastItsNextRouter, IsRefusedAndBlamesNeitherOfThem) {
 TEST(ARouterThatRestartsFromAnOldDisk, IsNotContradictedAboutWhatItsEarlierBootTook) {
   RogueRun run("n1", with(kShort, {"{at_s: 1, crash: [m3], for_s: 0.2, disk: old}"}));
   run.wait(500ms);
-  const std::string stamp = run.send_packet(route({"n1", "m2", "m3", "m4"}));
+  const std::string header = run.send_packet(route({"n1", "m2", "m3", "m4"}));
   run.wait(3s);
-  run.ask(stamp);
+  run.ask(header);
   run.wait(1s);
   const auto statements = run.last_testimony();
   ASSERT_GE(statements.size(), 2);
@@ -57,17 +58,17 @@ TEST(ARouterThatRestartsFromAnOldDisk, IsNotContradictedAboutWhatItsEarlierBootT
   EXPECT_THAT(run.finish().verdicts(), IsEmpty());
 }
 
-TEST(ARouterThatGotNoReceipt, SaysUnsureWhetherOrNotThePacketCrossed) {
+TEST(ARouterThatGotNoAck, SaysUnsureWhetherOrNotThePacketCrossed) {
   for (const bool crossed : {false, true}) {
     RogueRun run("n1", kShort);
     run.on_datagram = [&](RouterId from, RouterId to) {
       return link_between(from, to) != link_between(id("m2"), id("m3")) || (crossed && from == id("m2"));
     };
-    const std::string stamp = run.send_packet(route({"n1", "m2", "m3"}));
+    const std::string header = run.send_packet(route({"n1", "m2", "m3"}));
     run.wait(1s);
     run.on_datagram = nullptr;
     run.wait(2s);
-    run.ask(stamp);
+    run.ask(header);
     run.wait(1s);
     const auto statements = run.last_testimony();
     ASSERT_THAT(statements, SizeIs(2));
@@ -83,7 +84,7 @@ TEST(AReportThatAllIsWellUnderTheWrongKey, CountsAsNoReport) {
   run.on_transit = [](Scene& scene, const wire::Packet& packet) { return !is_struck(scene, packet); };
   run.on_report = [](Scene& scene, Bytes frame) {
     const wire::Report real = wire::Report::parse(frame).value();
-    if (real.blemishes.empty()) return true;
+    if (real.anomalies.empty()) return true;
     const wire::PairKey key = scene.key_shared_with(real.route.ingress()).value();
     scene.router.send_frame(id("m1"),
                             wire::Report::write(real.route.copy(), real.run, real.first, real.count, {}, key));
@@ -106,7 +107,7 @@ TEST(ALossNoteWithAForgedWitness, ExplainsNothing) {
     const auto position = static_cast<uint8_t>(report.route.position_of(id("m2")).value());
     Buffer noted(frame.begin(), frame.end());
     report.add_note(noted, {static_cast<uint8_t>(position + 1), 1h}, key);
-    report.add_note(noted, {position, 1h, report.blemishes.missing}, key);
+    report.add_note(noted, {position, 1h, report.anomalies.missing}, key);
     return !scene.router.send_frame(report.route[position - 1], noted);
   };
   EXPECT_THAT(run.finish().verdicts(), Contains("accused:m2:m3"));
@@ -115,7 +116,7 @@ TEST(ALossNoteWithAForgedWitness, ExplainsNothing) {
 TEST(APacketSentThreeTimes, IsNotTakenForOneAndIsDeliveredOnce) {
   RogueRun run("m2", kShort);
   run.on_transit = [](Scene& scene, const wire::Packet& packet) {
-    const RouterId next = Hop::of(id("m2"), packet.stamp.route).value().downstream;
+    const RouterId next = Hop::of(id("m2"), packet.header.route).value().downstream;
     for (int extra = is_struck(scene, packet) ? 2 : 0; extra > 0; --extra) scene.router.send_frame(next, packet.bytes);
     return true;
   };
@@ -126,8 +127,8 @@ TEST(APacketSentThreeTimes, IsNotTakenForOneAndIsDeliveredOnce) {
 
 TEST(AnAccuserThatLeavesOutANoteOrShowsAWrongKey, IsNotBelieved) {
   RogueRun run("n1", kShort);
-  const std::string stamp = run.send_packet(route({"n1", "m2", "m5"}));  // m2 has no such link, and notes that
-  run.ask(stamp);
+  const std::string header = run.send_packet(route({"n1", "m2", "m5"}));  // m2 has no such link, and notes that
+  run.ask(header);
   run.wait(1s);
   ASSERT_THAT(run.last_testimony(), SizeIs(1));
   pb::Statement without_note = run.last_testimony()[0];
@@ -151,7 +152,7 @@ TEST(AnAccuserThatLeavesOutANoteOrShowsAWrongKey, IsNotBelieved) {
   EXPECT_THAT(run.finish().verdicts(), IsEmpty());
 }
 
-// No statement waits for a receipt. What a neighbour can withhold is its answer to a trace.
+// No statement waits for an ACK. What a neighbour can withhold is its answer to a trace.
 TEST(ANeighbourThatWithholdsItsAnswer, DelaysNoOtherAndNotForLong) {
   RogueRun run("n1", with(kShort, {"{at_s: 0, attack: {routers: [m3], action: none, cover: silence}}"}));
   run.wait(100ms);
@@ -177,9 +178,9 @@ TEST(APacketInventedForAnIngressThatSentNothing, IsTracedBackByTheEgress) {
 TEST(PacketsTimedToExpireFarAway, AreNotDroppedAndCountAgainstNoCorrectLink) {
   RogueRun run("n1", {.duration_s = 30});
   for (Duration age = limits::kLifetime - 60ms; age < limits::kLifetime + 20ms; age += 500us) {
-    const std::string stamp = run.send_packet(route({"n1", "m2", "m3", "m4", "m5", "m6"}), age);
+    const std::string header = run.send_packet(route({"n1", "m2", "m3", "m4", "m5", "m6"}), age);
     run.wait(100ms);
-    run.ask(stamp);
+    run.ask(header);
   }
   for (const char* later : {"m2", "m3", "m4", "m5", "m6"}) EXPECT_EQ(run.drops(later, "expired"), 0) << later;
   EXPECT_TRUE(run.finish().keeps_the_promises());

@@ -2,9 +2,9 @@
 
 #include <set>
 
-#include "tally/egress_tallies.h"
+#include "dataplane/count/received_runs.h"
 
-namespace tallymesh::tally {
+namespace tallymesh::count {
 namespace {
 
 TEST(TheAbsent, AreExactlyThoseOfTheGapsAndEachComesOnce) {
@@ -43,4 +43,4 @@ TEST(TheAbsent, AreForgottenBeyondWhatCouldStillBeOnItsWay) {
 }
 
 }  // namespace
-}  // namespace tallymesh::tally
+}  // namespace tallymesh::count

@@ -1,4 +1,5 @@
-// The account that a keeps of a, b, c. The test hands it c's summaries and b's pleas; the exchange is cut off.
+// The account that a keeps of a, b, c. The test hands it c's summaries and b's overflow reports; the exchange is cut
+// off.
 #include <gmock/gmock.h>
 
 #include "core/chain.h"
@@ -25,16 +26,16 @@ class AnAccount : public testing::Test {
     chain_.send(lost, kInner, traffic_class);
   }
   // Waits until the interval that is next in turn has closed, and returns all of a's debits.
-  int64_t compare(Pleas pleas = {}) {
-    while (own_.census.closed() <= next_) chain_.wait(Chain::kStep);
-    const tally::Span span{next_, next_ + 1};
-    tally::Census& far = chain_[kFarEnd].auditor.census;
+  int64_t compare(OverflowReports overflow_reports = {}) {
+    while (own_.segment_counters.closed() <= next_) chain_.wait(Chain::kStep);
+    const count::Span span{next_, next_ + 1};
+    count::SegmentCounters& far = chain_[kFarEnd].auditor.segment_counters;
     accounts_.close(segment());
-    accounts_.compare(segment(), span, own_.census.summarise(segment(), span),
-                      far.summarise(*far.find_or_admit(route({2, 1, 0})), span), pleas);
+    accounts_.compare(segment(), span, own_.segment_counters.summarise(segment(), span),
+                      far.summarise(*far.find_or_admit(route({2, 1, 0})), span), overflow_reports);
     if (is_settled()) next_ = chain_.interval();
     int64_t debits = 0;
-    for (const tally::Entry& entry : segment().entries) debits += entry.debit;
+    for (const count::Entry& entry : segment().entries) debits += entry.debit;
     return debits;
   }
   void use_up_the_burst() {
@@ -64,8 +65,8 @@ class AnAccount : public testing::Test {
     send(10, 10);
     fail_a_link();
   }
-  tally::Segment& segment() { return *own_.census.find(chain_.whole()); }
-  bool is_settled() { return std::ranges::all_of(segment().entries, &tally::Entry::is_settled); }
+  count::Segment& segment() { return *own_.segment_counters.find(chain_.whole()); }
+  bool is_settled() { return std::ranges::all_of(segment().entries, &count::Entry::is_settled); }
   std::vector<std::string> verdicts() {
     chain_.wait(Chain::kStep);
     return chain_[0].verdicts();
@@ -73,8 +74,8 @@ class AnAccount : public testing::Test {
 
   Chain chain_{3};
   Auditor& own_ = chain_[0].auditor;
-  Accounts accounts_{own_.context, own_.census, own_.overflows, own_.floors, own_.penalty};
-  tally::Interval next_ = chain_.interval();
+  Accounts accounts_{own_.context, own_.segment_counters, own_.overflows, own_.guarantees, own_.penalty};
+  count::Interval next_ = chain_.interval();
 };
 
 TEST_F(AnAccount, OwesNothingForWhatIsConfirmedOrWhatItsOwnQueueDropped) {
@@ -191,10 +192,10 @@ TEST_F(AnAccount, WaitsForADeclarationOnlyOnce) {
 TEST_F(AnAccount, IsUnstableIfAnInnerRouterHasForgottenItsOverflow) {
   use_up_the_burst();
   send(1000, 100);
-  const Pleas pleas{.undeclared = tally::Overflows::kAnyNumber, .is_forgotten = true};
-  compare(pleas);
+  const OverflowReports overflow_reports{.undeclared = count::Overflows::kAnyNumber, .is_forgotten = true};
+  compare(overflow_reports);
   chain_.wait(limits::kObjections * limits::kSummaryRetry);
-  EXPECT_EQ(compare(pleas), 0);
+  EXPECT_EQ(compare(overflow_reports), 0);
   EXPECT_THAT(own_.context.ledger.declared(),
               ElementsAre(testing::Field(&verdict::Declaration::verdict, verdict::Verdict::kUnstable)));
 }
@@ -271,7 +272,7 @@ TEST_F(AnAccountOfALongSegment, PaysForNoCreditThatItDoesNotNeed) {
   EXPECT_EQ(outages_left(), 2);
 }
 
-TEST_F(AnAccountOfALongSegment, PaysTheRestOfItsRationForTwoSecondsMore) {
+TEST_F(AnAccountOfALongSegment, PaysTheRestOfItsOutageBudgetForTwoSecondsMore) {
   EXPECT_EQ(lose_before_a_failure(2900ms), 0);
   EXPECT_EQ(outages_left(), 0);
 }
@@ -298,7 +299,7 @@ TEST_F(AnAccount, WritesOffAStallOnlyWithAFailureAndOnlyOnce) {
 }
 
 TEST_F(AnAccount, TakesASummaryForStaleBeforeItForgetsTheFirstOfItsIntervals) {
-  const tally::Span span{next_, next_ + tally::Segment::kLongestSpan};
+  const count::Span span{next_, next_ + count::Segment::kLongestSpan};
   send(10, 0);
   compare();
   chain_.wait(25s);
@@ -340,7 +341,7 @@ TEST_F(AnAccount, LaysOnlySoManyOutagesToItsOwnPauses) {
   EXPECT_THAT(verdicts(), ElementsAre("unstable:a:b:c"));
 }
 
-TEST_F(AnAccount, HasItsWholeRationOfOutagesAgainAfterAPardon) {
+TEST_F(AnAccount, HasItsWholeOutageBudgetOfOutagesAgainAfterAPardon) {
   for (int outage = 0; outage < 6; ++outage) {
     if (outage == 3) accounts_.forgive(RouterId{kInner});
     send(10, 10);

@@ -1,5 +1,5 @@
 // Copies that clear a suspect, for traffic whose own way does not work.
-#include "steer/acquittals.h"
+#include "control/steer/acquittals.h"
 
 #include <gmock/gmock.h>
 
@@ -14,7 +14,7 @@ class AnInnocentSuspect : public testing::Test {
   // The fluid is all of one customer, whose id is 0.
   void harm(CustomerId customer) {
     mesh.offer(0, 9, 50);
-    const tally::Outcome lost{.customer = customer, .bucket = 0, .fate = tally::Outcome::Fate::kLost, .dropped_at = 0};
+    const count::Outcome lost{.customer = customer, .bucket = 0, .fate = count::Outcome::Fate::kLost, .dropped_at = 0};
     mesh.steering(0).on_outcomes(route({0, 1, 9}), {&lost, 1});
     mesh.steering(0).on_suspicion({route({0, 1, 9}), {RouterId{1}}, "a trace ended there", mesh.now()});
     ASSERT_TRUE(mesh.steering(0).claims().has_rescued(RouterId{9}, customer));
@@ -57,7 +57,7 @@ class ATrialOfASuspect : public testing::Test {
 TEST_F(ATrialOfASuspect, TakesTwiceTheCopiesAfterALossAndFourTimesAfterARelapse) {
   EXPECT_EQ(copies_that_acquit(), 200);
   begin();
-  acquittals.on_copy(way, {.fate = tally::Outcome::Fate::kCongestion, .dropped_at = 1}, false);
+  acquittals.on_copy(way, {.fate = count::Outcome::Fate::kCongestion, .dropped_at = 1}, false);
   EXPECT_FALSE(acquittals.is_trying(kEgress));
   EXPECT_TRUE(acquittals.must_wait(kEgress, kSuspect));
   EXPECT_EQ(copies_that_acquit(), 400);

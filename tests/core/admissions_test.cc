@@ -3,7 +3,7 @@
 
 #include "core/chain.h"
 #include "core/keeper.h"
-#include "router/holdings.h"
+#include "manage/query_answers.h"
 
 namespace tallymesh::audit {
 namespace {
@@ -20,7 +20,7 @@ pb::Admissions admission(Chain& chain, uint32_t router, Duration lasts, std::opt
   pb::Admission says;
   says.set_router(router);
   says.set_generation(1);
-  says.set_until(tally::interval_of(chain.clock.mesh() + lasts));
+  says.set_until(count::interval_of(chain.clock.mesh() + lasts));
   pb::Admissions bundle;
   *bundle.add_admissions() = wire::sign(says, chain[signer.value_or(router)].self.key);
   return bundle;
@@ -69,10 +69,10 @@ TEST(Congested, IsSignedForInRuns) {
   query.add_items(wire::run_item(ids));
   ids[20] = "congested:nobody";
   query.add_items(wire::run_item(ids));
-  const tally::Context& context = chain[0].auditor.context;
+  const count::Context& context = chain[0].auditor.context;
   NoOrders listener;
   const Orders orders(context.self, context.clock, context.counters, context.links, context.ledger, listener);
-  const auto answer = Holdings(context, at(chain, 0), orders).answer(as_bytes(query.SerializeAsString()));
+  const auto answer = QueryAnswers(context, at(chain, 0), orders).answer(as_bytes(query.SerializeAsString()));
   const pb::Holding says = wire::peek<pb::Holding>(answer.value()).value();
   EXPECT_TRUE(wire::holds(says, 0));
   EXPECT_FALSE(wire::holds(says, 1));
@@ -327,7 +327,7 @@ TEST(ARouterThatPleadsAndShowsNoAdmission, MakesItsSegmentLossy) {
   EXPECT_THAT(chain[0].verdicts(), Contains("lossy:b:c:d"));
 }
 
-TEST(ThePleaOfAFurtherInnerRouter, TakesItsAdmissionAllTheWayToTheJudge) {
+TEST(TheOverflowReportOfAFurtherInnerRouter, TakesItsAdmissionAllTheWayToTheJudge) {
   Chain chain(4, 2);
   for (const size_t inner : {1, 2}) chain[inner].is_disk_slow = true;
   overflow_at_c(chain);

@@ -2,7 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "core/chain.h"
-#include "tally/sample.h"
+#include "dataplane/count/sample.h"
 
 namespace tallymesh::audit {
 namespace {
@@ -38,40 +38,40 @@ class Trial {
  public:
   // Of each 100 packets, `lost` are lost and `altered` are altered, by chance.
   Trial(crypto::Random& random, int intervals, int packets, uint64_t lost, uint64_t altered) {
-    for (tally::Interval interval = 0; std::cmp_less(interval, intervals); ++interval) {
+    for (count::Interval interval = 0; std::cmp_less(interval, intervals); ++interval) {
       up_.push_back({.interval = interval});
       down_.push_back({.interval = interval});
       for (int packet = 0; packet < packets; ++packet) {
         const size_t share = std::min<size_t>(std::countl_zero(random()) / 2, limits::kShares - 1);
         const uint64_t print = random();
         const uint64_t fate = random() % 100;
-        add(up_.back(), &tally::Entry::sent, *sent_.mutable_sent(), share, print);
+        add(up_.back(), &count::Entry::sent, *sent_.mutable_sent(), share, print);
         if (fate < lost) continue;
-        add(down_.back(), &tally::Entry::arrived, *arrived_.mutable_arrived(), share,
+        add(down_.back(), &count::Entry::arrived, *arrived_.mutable_arrived(), share,
             fate < lost + altered ? random() : print);
       }
     }
   }
 
   bool is_found(bool upstream_opens) const {
-    const tally::Sample up(up_, 0);
-    const tally::Sample down(down_, 0);
+    const count::Sample up(up_, 0);
+    const count::Sample down(down_, 0);
     return upstream_opens ? up.shows_alteration(down.for_answer(arrived_, sent_, up.for_opening()))
                           : down.shows_alteration(up.for_answer(sent_, arrived_, down.for_opening()));
   }
 
  private:
-  static void add(tally::Entry& entry, tally::Way way, pb::Summary::Count& says, size_t share, uint64_t print) {
-    tally::Count& count = entry.*way;
+  static void add(count::Entry& entry, count::Way way, pb::Summary::Count& says, size_t share, uint64_t print) {
+    count::Count& count = entry.*way;
     count.shares.resize(limits::kShares);
     says.mutable_packets()->Resize(limits::kShares, 0);
     ++(*says.mutable_packets())[static_cast<int>(share)];
-    if (++count.shares[share].packets <= limits::kSummedPackets) tally::keep_print(entry, way, share, print);
-    if (count.shares[share].packets == limits::kSummedPackets + 1) tally::drop_prints(entry, way, share);
+    if (++count.shares[share].packets <= limits::kSummedPackets) count::keep_print(entry, way, share, print);
+    if (count.shares[share].packets == limits::kSummedPackets + 1) count::drop_prints(entry, way, share);
   }
 
-  std::vector<tally::Entry> up_;
-  std::vector<tally::Entry> down_;
+  std::vector<count::Entry> up_;
+  std::vector<count::Entry> down_;
   pb::Summary sent_;
   pb::Summary arrived_;
 };

@@ -1,5 +1,5 @@
 // What a router makes of a slot's versions, whoever signed them and however they are dated. The author is b.
-#include "verdict/branches.h"
+#include "control/ledger/branches.h"
 
 #include <gmock/gmock.h>
 

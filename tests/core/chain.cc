@@ -94,19 +94,21 @@ Route Chain::whole() const {
 
 Buffer Chain::packet(wire::Class traffic_class, Duration age) {
   Buffer frame;
-  wire::Stamp::put(frame, whole(), wire::run_id(1, traffic_class), sequence_++, wire::stamp_time(clock.mesh() - age));
+  wire::RouteHeader::put(frame, whole(), wire::run_id(1, traffic_class), sequence_++,
+                         wire::header_time(clock.mesh() - age));
   frame.resize(100);
   return frame;
 }
 
-void Chain::carry(Bytes frame, size_t first, size_t last, wire::Marks marks) {
+void Chain::carry(Bytes frame, size_t first, size_t last, wire::FrameMetadata metadata) {
   const wire::Packet packet = wire::Packet::parse(frame).value();
   for (size_t position = first; position <= last; ++position) {
     Auditor& auditor = nodes_.at(position)->auditor;
-    auditor.log.took(packet.stamp.route[position == 0 ? 0 : position - 1], packet);
-    if (position > 0 && !auditor.census.on_arrival(packet, position, marks).has_room) return;
-    if (position + 1 == nodes_.size() || !auditor.census.on_departure(packet, position, false, marks)) return;
-    if (packet.stamp.traffic_class() == wire::Class::kProtected) auditor.floors.add(packet, position);
+    auditor.log.took(packet.header.route[position == 0 ? 0 : position - 1], packet);
+    if (position > 0 && !auditor.segment_counters.on_arrival(packet, position, metadata).has_room) return;
+    if (position + 1 == nodes_.size() || !auditor.segment_counters.on_departure(packet, position, false, metadata))
+      return;
+    if (packet.header.traffic_class() == wire::Class::kProtected) auditor.guarantees.add(packet, position);
   }
 }
 
@@ -118,7 +120,7 @@ void Chain::overflow(int packets, size_t last, wire::Class traffic_class) {
   for (; packets > 0; --packets) {
     const Buffer frame = packet(traffic_class);
     carry(frame, 0, last);
-    nodes_.at(last)->auditor.overflows.add(wire::Stamp::parse(frame).value(), last);
+    nodes_.at(last)->auditor.overflows.add(wire::RouteHeader::parse(frame).value(), last);
   }
 }
 

@@ -1,4 +1,4 @@
-#include "steer/claims.h"
+#include "control/steer/claims.h"
 
 #include <gtest/gtest.h>
 
@@ -12,16 +12,16 @@ namespace {
 // A thousand packets a second, from 10 customers with 10 flows each.
 class AClaim : public testing::Test {
  protected:
-  using Fate = tally::Outcome::Fate;
+  using Fate = count::Outcome::Fate;
 
   void send(Duration time, const std::function<bool(uint32_t flow)>& is_lost, Fate fate = Fate::kCongestion) {
     for (const Instant end = clock_.now() + time; clock_.now() < end;) {
-      std::vector<tally::Outcome> outcomes;
+      std::vector<count::Outcome> outcomes;
       for (int packet = 0; packet < 250; ++packet) {
         clock_.advance(clock_.now() + 1ms);
         const uint32_t flow = random_() % 100;
         outcomes.push_back(
-            {customer_of(flow), 0, is_lost(flow) ? fate : Fate::kArrived, 1, flow, wire::stamp_time(clock_.mesh())});
+            {customer_of(flow), 0, is_lost(flow) ? fate : Fate::kArrived, 1, flow, wire::header_time(clock_.mesh())});
       }
       claims_.on_outcomes(route_, outcomes);
     }
@@ -65,7 +65,7 @@ TEST_F(AClaim, IsMadeForEvenLossOnlyIfAllFitsWithinItsFloor) {
 
 // Its loss may move the victim before there is a second occasion, and it would then come back.
 TEST_F(AClaim, NamesAQueueAtOnceThatDropsAVictimAndNothingBesideIt) {
-  std::vector<tally::Outcome> outcomes(7, {customer_of(7), 0, Fate::kCongestion, 1, 7, {}, true});
+  std::vector<count::Outcome> outcomes(7, {customer_of(7), 0, Fate::kCongestion, 1, 7, {}, true});
   outcomes.resize(250, {customer_of(57), 0, Fate::kArrived, 0, 57});
   EXPECT_EQ(claims_.on_outcomes(route_, outcomes).value().position, 1);
 }
@@ -73,14 +73,14 @@ TEST_F(AClaim, NamesAQueueAtOnceThatDropsAVictimAndNothingBesideIt) {
 // Customer 0 sends one packet in fifty, and customer 1 the rest. Both are rescued.
 TEST_F(AClaim, EndsForASmallCustomerThatOnlyWaitsBehindASurge) {
   for (const uint32_t flow : {0, 10})
-    claims_.on_outcomes(route_, std::array{tally::Outcome{customer_of(flow), 0, Fate::kLost, 0, flow}});
+    claims_.on_outcomes(route_, std::array{count::Outcome{customer_of(flow), 0, Fate::kLost, 0, flow}});
   claims_.on_suspicion(route_);
   const auto send_both = [&](const std::function<bool(uint32_t flow)>& is_lost) {
     for (int packet = 0; packet < 5000 && covers(0); ++packet) {
       clock_.advance(clock_.now() + 1ms);
       const uint32_t flow = packet % 50 == 0 ? 0 : 10;
       const Fate fate = is_lost(flow) ? Fate::kCongestion : Fate::kArrived;
-      const tally::Outcome outcome{customer_of(flow), 0, fate, 1, flow, wire::stamp_time(clock_.mesh()), true};
+      const count::Outcome outcome{customer_of(flow), 0, fate, 1, flow, wire::header_time(clock_.mesh()), true};
       claims_.on_outcomes(route_, std::array{outcome});
     }
   };
@@ -99,14 +99,14 @@ TEST_F(AClaim, EndsForASmallCustomerThatOnlyWaitsBehindASurge) {
 // Customers 0 to 2 send 4% each, and customer 3 the rest. Of the 30% that get through, a fifth holds only one of them.
 TEST_F(AClaim, DoesNotEndForMoreCustomersThanTheOrdinaryLineHolds) {
   for (const uint32_t flow : {0, 10, 20, 30})
-    claims_.on_outcomes(route_, std::array{tally::Outcome{customer_of(flow), 0, Fate::kLost, 0, flow}});
+    claims_.on_outcomes(route_, std::array{count::Outcome{customer_of(flow), 0, Fate::kLost, 0, flow}});
   claims_.on_suspicion(route_);
   for (uint32_t packet = 0; packet < 5000; ++packet) {
     clock_.advance(clock_.now() + 1ms);
     const uint32_t flow = 10 * std::min(packet % 25, 3U);
     const bool is_protected = covers(flow);
     const Fate fate = is_protected && (packet + packet / 25) % 10 < 7 ? Fate::kCongestion : Fate::kArrived;
-    const tally::Outcome outcome{customer_of(flow), 0, fate, 1, flow, wire::stamp_time(clock_.mesh()), is_protected};
+    const count::Outcome outcome{customer_of(flow), 0, fate, 1, flow, wire::header_time(clock_.mesh()), is_protected};
     claims_.on_outcomes(route_, std::array{outcome});
   }
   ASSERT_TRUE(covers(30));
@@ -116,7 +116,7 @@ TEST_F(AClaim, DoesNotEndForMoreCustomersThanTheOrdinaryLineHolds) {
 TEST_F(AClaim, ThatIsInUseIsNotPushedOutByNewerOnes) {
   for (uint32_t flow = 0; flow < 30 * limits::kMostClaims; flow += 10) {
     clock_.advance(clock_.now() + 1s);
-    claims_.on_outcomes(route_, std::array{tally::Outcome{customer_of(flow), 0, Fate::kLost, 0, flow}});
+    claims_.on_outcomes(route_, std::array{count::Outcome{customer_of(flow), 0, Fate::kLost, 0, flow}});
     claims_.on_suspicion(route_);
     ASSERT_TRUE(covers(0)) << flow;
   }
@@ -128,7 +128,7 @@ TEST_F(AClaim, ForOneFlowDoesNotMakeItsCustomersRescueLookIdle) {
   ASSERT_TRUE(covers(7) && !covers(3));
   for (uint32_t flow = 0; flow < 30 * limits::kMostClaims; flow += 10) {
     clock_.advance(clock_.now() + 1s);
-    claims_.on_outcomes(route_, std::array{tally::Outcome{customer_of(flow), 0, Fate::kLost, 0, flow}});
+    claims_.on_outcomes(route_, std::array{count::Outcome{customer_of(flow), 0, Fate::kLost, 0, flow}});
     claims_.on_suspicion(route_);
     ASSERT_TRUE(covers(7) && claims_.has_rescued(route_.back(), customer_of(7))) << flow;
   }

@@ -1,4 +1,4 @@
-#include "forward/cleared_routes.h"
+#include "dataplane/forward/cleared_routes.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "verdict/complaints.h"
+#include "control/ledger/complaints.h"
 
 #include <gmock/gmock.h>
 

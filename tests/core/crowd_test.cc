@@ -2,7 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "core/chain.h"
-#include "forward/forwarder.h"
+#include "dataplane/forward/forwarder.h"
 #include "known_bug.h"
 
 namespace tallymesh::audit {
@@ -18,11 +18,11 @@ class ACrowdOfSegments : public testing::Test {
 
   bool departs(size_t index) {
     Buffer frame;
-    wire::Stamp::put(frame, {RouterId{0}, wire::router_id(10 + index / 300), wire::router_id(1000 + index % 300)}, {},
-                     0, wire::stamp_time(chain_.clock.mesh()));
+    wire::RouteHeader::put(frame, {RouterId{0}, wire::router_id(10 + index / 300), wire::router_id(1000 + index % 300)},
+                           {}, 0, wire::header_time(chain_.clock.mesh()));
     frame.resize(100);
-    wire::Marks marks;
-    return census_.on_departure(wire::Packet::parse(frame).value(), 0, false, marks);
+    wire::FrameMetadata metadata;
+    return segment_counters_.on_departure(wire::Packet::parse(frame).value(), 0, false, metadata);
   }
   void crowd(size_t segments = kSegments) {
     for (size_t index = 0; index < segments; ++index) ASSERT_TRUE(departs(index));
@@ -62,17 +62,18 @@ class ACrowdOfSegments : public testing::Test {
     return waited;
   }
   size_t not_yet_kept() {
-    return std::ranges::count_if(census_.segments(), [](auto* one) { return one->entries[0].recent[0].all > 0; });
+    return std::ranges::count_if(segment_counters_.segments(),
+                                 [](auto* one) { return one->entries[0].recent[0].all > 0; });
   }
   size_t bytes() {
     size_t all = 0;
-    for (const tally::Segment* one : census_.segments())
-      all += sizeof *one + one->entries.capacity() * sizeof(tally::Entry);
+    for (const count::Segment* one : segment_counters_.segments())
+      all += sizeof *one + one->entries.capacity() * sizeof(count::Entry);
     return all;
   }
 
   Chain chain_{3};
-  tally::Census& census_ = chain_[0].auditor.census;
+  count::SegmentCounters& segment_counters_ = chain_[0].auditor.segment_counters;
 };
 
 TEST_F(ACrowdOfSegments, IsKeptATenthInEachPollAndAllWithinATick) {
@@ -115,7 +116,7 @@ TEST_F(ACrowdOfSegments, NeitherChargesNorCreditsAQuietOneForFailures) {
   }
   chain_.wait(30s);
   EXPECT_THAT(chain_[0].verdicts(), IsEmpty());
-  for (const tally::Entry& entry : census_.find(chain_.whole())->entries) {
+  for (const count::Entry& entry : segment_counters_.find(chain_.whole())->entries) {
     EXPECT_TRUE(entry.is_settled);
     EXPECT_EQ(entry.credit.all, 0);
   }
@@ -133,13 +134,13 @@ TEST_F(ACrowdOfSegments, TakesUnderThreeKilobytesForEachThatIsUsedInEveryInterva
 TEST_F(ACrowdOfSegments, TakesUnderAGigabyteHoweverManyPacketsCome) {
   crowd(limits::kMostSegments);
   for (size_t more = 0; more < 1000; ++more) ASSERT_FALSE(departs(limits::kMostSegments + more));
-  EXPECT_EQ(census_.size(), limits::kMostSegments);
-  EXPECT_LT(bytes() + (limits::kMostEntries - census_.size()) * sizeof(tally::Entry), 1 << 30);
+  EXPECT_EQ(segment_counters_.size(), limits::kMostSegments);
+  EXPECT_LT(bytes() + (limits::kMostEntries - segment_counters_.size()) * sizeof(count::Entry), 1 << 30);
 }
 
 // The crowd's links are down, so its entries wait.
 TEST_F(ACrowdOfSegments, ThatIsNeverSettledGetsNoMoreEntriesThanThereIsRoomForUntilTheyAreForgotten) {
-  census_.set_room({.entries = 300});
+  segment_counters_.set_room({.entries = 300});
   for (int interval = 0; interval < 3; ++interval) {
     chain_.wait(limits::kSummaryInterval);
     crowd(100);
@@ -153,56 +154,59 @@ TEST_F(ACrowdOfSegments, ThatIsNeverSettledGetsNoMoreEntriesThanThereIsRoomForUn
 
 // With room in the usual proportion, of which the crowd has only a fifth of the segments.
 TEST_F(ACrowdOfSegments, ThatIsNeverSettledLeavesTheOthersTheirRoom) {
-  census_.set_room({.segments = 500, .entries = 500 * limits::kUsualEntries});
+  segment_counters_.set_room({.segments = 500, .entries = 500 * limits::kUsualEntries});
   for (size_t interval = 0; interval < limits::kLongProbation / limits::kSummaryInterval; ++interval) {
     for (size_t index = 0; index < 100; ++index) departs(index);
     ASSERT_TRUE(departs(100 + interval)) << "a new one was refused in interval " << interval;
     chain_.send(100, 2);
-    census_.post();
-    ASSERT_EQ(census_.find(chain_.whole())->packets({chain_.interval(), chain_.interval() + 1}), 100) << interval;
+    segment_counters_.post();
+    ASSERT_EQ(segment_counters_.find(chain_.whole())->packets({chain_.interval(), chain_.interval() + 1}), 100)
+        << interval;
     chain_.wait(limits::kSummaryInterval);
   }
   EXPECT_THAT(chain_[0].verdicts(), IsEmpty());
 }
 
-TEST_F(ACrowdOfSegments, ThatFillsTheCensusHidesNoLossInOneThatWasThereBefore) {
-  census_.set_room({.segments = 101});
+TEST_F(ACrowdOfSegments, ThatFillsTheSegmentCountersHidesNoLossInOneThatWasThereBefore) {
+  segment_counters_.set_room({.segments = 101});
   chain_.send(1, 2);
   crowd(100);
-  ASSERT_TRUE(census_.is_full());
+  ASSERT_TRUE(segment_counters_.is_full());
   chain_.wait(limits::kSummaryInterval);
   chain_.send(20, 1);
   chain_.wait(30s);
   EXPECT_THAT(chain_[0].verdicts(), ElementsAre("lossy:a:b:c"));
 }
 
-TEST_F(ACrowdOfSegments, ThatPassThroughHaveNeitherPleasNorFloorsBeyondTheRoomForThem) {
+TEST_F(ACrowdOfSegments, ThatPassThroughHaveNeitherOverflowReportsNorGuaranteesBeyondTheRoomForThem) {
   Auditor& auditor = chain_[0].auditor;
   const auto pass = [&](size_t index) {
     const Route way{wire::router_id(10 + index / 1000), RouterId{0}, wire::router_id(1000 + index % 1000)};
     Buffer frame;
-    wire::Stamp::put(frame, way, wire::run_id(1, wire::Class::kProtected), 0, wire::stamp_time(chain_.clock.mesh()));
+    wire::RouteHeader::put(frame, way, wire::run_id(1, wire::Class::kProtected), 0,
+                           wire::header_time(chain_.clock.mesh()));
     frame.resize(100);
     const wire::Packet packet = wire::Packet::parse(frame).value();
-    auditor.overflows.add(packet.stamp, 1);
+    auditor.overflows.add(packet.header, 1);
     return std::pair(auditor.overflows.of(way, {chain_.interval(), chain_.interval() + 1}).all,
-                     auditor.floors.add(packet, 1));
+                     auditor.guarantees.add(packet, 1));
   };
   for (size_t index = 0; index < limits::kMostInnerSegments; ++index) ASSERT_EQ(pass(index), std::pair(1U, true));
   EXPECT_EQ(pass(limits::kMostInnerSegments), std::pair(0U, false));
 }
 
 // Each router in turn has no room for an interval, or for part of one.
-class ARouterWithAFullCensus : public testing::TestWithParam<size_t> {
+class ARouterWithAFullSegmentCounters : public testing::TestWithParam<size_t> {
  protected:
   void fill(bool is_full) {
-    chain_[GetParam()].auditor.census.set_room(is_full ? tally::Census::Room{0, 0} : tally::Census::Room());
+    chain_[GetParam()].auditor.segment_counters.set_room(is_full ? count::SegmentCounters::Room{0, 0}
+                                                                 : count::SegmentCounters::Room());
   }
 
   Chain chain_{4, 2};
 };
 
-TEST_P(ARouterWithAFullCensus, IsNotBlamedAndWhatItCouldNotCountReadsAsLost) {
+TEST_P(ARouterWithAFullSegmentCounters, IsNotBlamedAndWhatItCouldNotCountReadsAsLost) {
   for (int interval = 0; interval < 6; ++interval) {
     fill(true);
     chain_.send(100, 3);
@@ -217,17 +221,17 @@ TEST_P(ARouterWithAFullCensus, IsNotBlamedAndWhatItCouldNotCountReadsAsLost) {
     EXPECT_THAT(chain_[router].verdicts(), testing::Each(testing::StartsWith("lossy:")));
 }
 
-INSTANTIATE_TEST_SUITE_P(AtEachPlace, ARouterWithAFullCensus, testing::Range<size_t>(0, 4));
+INSTANTIATE_TEST_SUITE_P(AtEachPlace, ARouterWithAFullSegmentCounters, testing::Range<size_t>(0, 4));
 
 // Router c of a, b, c has a real forwarder. So a verdict on that segment is true only if c delivers less than a sent.
-class AnEgressWithAFullCensus : public testing::Test {
+class AnEgressWithAFullSegmentCounters : public testing::Test {
  protected:
-  void send_for_six_intervals(tally::Census::Room room) {
-    egress_.auditor.census.set_room(room);
+  void send_for_six_intervals(count::SegmentCounters::Room room) {
+    egress_.auditor.segment_counters.set_room(room);
     for (int packets = 0; packets < 600; ++packets) {
       Buffer frame;
-      wire::Stamp::put(frame, chain_.whole(), wire::run_id(1, wire::Class::kOrdinary), packets,
-                       wire::stamp_time(chain_.clock.mesh()));
+      wire::RouteHeader::put(frame, chain_.whole(), wire::run_id(1, wire::Class::kOrdinary), packets,
+                             wire::header_time(chain_.clock.mesh()));
       chain_[0]
           .auditor.context.keys.key_for(RouterId{2})
           ->seal(frame, Buffer(50, 0x45), wire::Sealed::kReal, BootId{1});
@@ -253,14 +257,14 @@ class AnEgressWithAFullCensus : public testing::Test {
                                 [this](auto&&...) { ++delivered_; }};
 };
 
-TEST_F(AnEgressWithAFullCensus, DeliversNothingThatReadsAsLost) {
+TEST_F(AnEgressWithAFullSegmentCounters, DeliversNothingThatReadsAsLost) {
   send_for_six_intervals({0, 0});
   EXPECT_THAT(chain_[0].verdicts(), ElementsAre("lossy:a:b:c"));
   EXPECT_EQ(delivered_, 0);
   EXPECT_EQ(egress_.counters.drops[static_cast<size_t>(Drop::kTooManySegments)], 600);
 }
 
-TEST_F(AnEgressWithAFullCensus, StillDeliversAndCountsForASegmentThatItHas) {
+TEST_F(AnEgressWithAFullSegmentCounters, StillDeliversAndCountsForASegmentThatItHas) {
   send_for_six_intervals({.segments = 1});
   EXPECT_THAT(chain_[0].verdicts(), IsEmpty());
   EXPECT_EQ(delivered_, 600);
@@ -281,11 +285,11 @@ double questions_that_meet(pb::Question question, bool does_a_answer = true) {
     Route way(whole.begin(), whole.begin() + asker + 1);
     if (question == pb::MISSING) std::ranges::reverse(way);
     Buffer frame;
-    wire::Stamp::put(frame, way, {}, turn, wire::stamp_time(chain.clock.mesh()));
+    wire::RouteHeader::put(frame, way, {}, turn, wire::header_time(chain.clock.mesh()));
     frame.resize(100);
     const wire::Packet packet = wire::Packet::parse(frame).value();
     for (size_t at = 0; at < way.size(); ++at) chain[number(way[at])].auditor.log.took(way[at - (at > 0)], packet);
-    chain[asker].auditor.tracer.ask(question, question == pb::MISSING ? packet.stamp.bytes : packet.bytes);
+    chain[asker].auditor.tracer.ask(question, question == pb::MISSING ? packet.header.bytes : packet.bytes);
     chain.wait(40ms);
   }
   EXPECT_THAT(chain[0].verdicts(), IsEmpty());
@@ -308,7 +312,7 @@ TEST(QuestionsAboutWhatOneRouterCallsMissing, ComeSeldomButDoNotStopIfItNeverAns
 }
 
 // Router a has many packets pending, and c writes the reports.
-class EndlessReports : public testing::Test, tally::Observer, tally::IngressTallies::Listener {
+class EndlessReports : public testing::Test, count::Observer, count::SentRuns::Listener {
  protected:
   static constexpr uint32_t kPending = 10'000;
   static constexpr int kReports = 1000;
@@ -318,24 +322,24 @@ class EndlessReports : public testing::Test, tally::Observer, tally::IngressTall
   void stamp(uint32_t packets) {
     for (Buffer frame; packets > 0; --packets, frame.clear()) {
       tallies_.stamp(frame, chain_.whole(), {});
-      run_ = wire::Stamp::parse(frame).value().run;
+      run_ = wire::RouteHeader::parse(frame).value().run;
     }
   }
-  void report(uint32_t first, uint32_t count, const wire::Blemishes& blemishes = {}) {
+  void report(uint32_t first, uint32_t count, const wire::Anomalies& anomalies = {}) {
     const wire::PairKey& key = *chain_[2].auditor.context.keys.key_for(RouterId{0});
-    const Buffer frame = wire::Report::write(chain_.whole(), run_, first, count, blemishes, key);
+    const Buffer frame = wire::Report::write(chain_.whole(), run_, first, count, anomalies, key);
     tallies_.on_report(wire::Report::parse(frame).value());
   }
   uint64_t refused() { return chain_[0].counters.rejects[static_cast<size_t>(Reject::kOverBudget)]; }
 
-  void on_outcomes(const Route&, std::span<const tally::Outcome>) override {}
+  void on_outcomes(const Route&, std::span<const count::Outcome>) override {}
   void on_report(const Route&, std::span<const wire::Note>) override {}
-  void on_damage(const Route&, const tally::Damage&) override {}
+  void on_damage(const Route&, const count::Damage&) override {}
   void on_disorder(const Route&, std::string_view, bool) override {}
   void on_link_failure(const Route&, size_t) override {}
 
   Chain chain_{3};
-  tally::IngressTallies tallies_{chain_[0].auditor.context, *this, *this};
+  count::SentRuns tallies_{chain_[0].auditor.context, *this, *this};
   wire::RunId run_{};
 };
 
@@ -346,7 +350,7 @@ TEST_F(EndlessReports, ThatSkipTheFirstPacketAreReadOnlyAFewTimes) {
 
 TEST_F(EndlessReports, ThatAreTrueAreNeverRefused) {
   for (uint32_t first = 0; first < kReports * 100; first += 100) {
-    wire::Blemishes worst;
+    wire::Anomalies worst;
     for (Ranges* set : worst.sets()) set->add(first, first + 100);
     report(first, 100, worst);
     if (first >= kPending - 100) stamp(100);

@@ -62,7 +62,7 @@ TEST(APacketsTag, CoversEveryBitAndTheLength) {
   for (const size_t size : {1, 15, 16, 17, 127, 128, 300, 800, 1500}) {
     const Buffer payload(size, 0);
     Buffer frame;
-    wire::Stamp::put(frame, {RouterId{1}, RouterId{2}, RouterId{3}}, wire::RunId{4}, 5, wire::StampTime{6});
+    wire::RouteHeader::put(frame, {RouterId{1}, RouterId{2}, RouterId{3}}, wire::RunId{4}, 5, wire::HeaderTime{6});
     key.seal(frame, payload, wire::Sealed::kCopy, kBoot);
     Buffer opened;
     ASSERT_EQ(key.open(*wire::Packet::parse(frame), opened, kBoot), wire::Sealed::kCopy);
@@ -78,7 +78,7 @@ TEST(APacketsTag, CoversEveryBitAndTheLength) {
 
 Buffer sealed(const Route& route, uint32_t run, uint32_t sequence, uint32_t time, wire::Sealed as) {
   Buffer frame;
-  wire::Stamp::put(frame, route, wire::RunId{run}, sequence, wire::StampTime{time});
+  wire::RouteHeader::put(frame, route, wire::RunId{run}, sequence, wire::HeaderTime{time});
   wire::PairKey({9}).seal(frame, Buffer(32, 7), as, kBoot);
   return frame;
 }

@@ -8,9 +8,9 @@ namespace {
 
 constexpr int kFirstEgress = 100;
 
-// From 0 to 99 by way of 1, or by any of twenty dearer ways. So many egresses lie beyond 99.
-FluidMesh many_ways(double home_mbps, double detour_mbps, int egresses) {
-  std::vector<FluidMesh::Link> links{{0, 1, 1000}, {1, 99, home_mbps}};
+// From 0 to 99 by way of 1, or by any of twenty costlier ways. So many egresses lie beyond 99.
+FluidMesh many_ways(double primary_mbps, double detour_mbps, int egresses) {
+  std::vector<FluidMesh::Link> links{{0, 1, 1000}, {1, 99, primary_mbps}};
   for (int way = 2; way < 22; ++way) links.insert(links.end(), {{0, way, 1000, 2}, {way, 99, detour_mbps, 2}});
   for (int egress = 0; egress < egresses; ++egress) links.push_back({99, kFirstEgress + egress, 1000});
   return FluidMesh(links);
@@ -43,7 +43,7 @@ TEST(ADetour, IsTakenByLargeBucketsWhileSmallOnesStay) {
   for (const Route& route : detours_in_use(mesh)) EXPECT_EQ(number(route.back()), kFirstEgress);
 }
 
-TEST(ADetour, IsNotLeftAllAtOnceForAThinnerHomeThatHasComeBack) {
+TEST(ADetour, IsNotLeftAllAtOnceForAThinnerPrimaryThatHasComeBack) {
   FluidMesh mesh = many_ways(10, 100, 1);
   mesh.cut(1, 99);
   mesh.offer(0, kFirstEgress, 50);
@@ -76,7 +76,7 @@ TEST(AFlowThatFitsNoWay, IsSpreadWithinTwoSecondsOfLosingItsRoute) {
   EXPECT_LT(mesh.run(1s), 0.1);
 }
 
-TEST(AFlowThatFitsNoWay, StaysSpreadWhenAWiderHomeComesBackThatItDoesNotFitEither) {
+TEST(AFlowThatFitsNoWay, StaysSpreadWhenAWiderPrimaryComesBackThatItDoesNotFitEither) {
   FluidMesh mesh = many_ways(30, 20, 1);
   mesh.cut(1, 99);
   mesh.offer(0, kFirstEgress, 80, 1);
@@ -90,7 +90,7 @@ size_t routes_in_use(FluidMesh& mesh) {
                             &Forecast::Entry::egress);
 }
 
-// One flow, which fits its home and one longer way, and is four times as large as any other.
+// One flow, which fits its primary route and one longer way, and is four times as large as any other.
 FluidMesh one_wide_detour() {
   std::vector<FluidMesh::Link> links{{0, 1, 1000}, {1, 99, 100}, {0, 30, 1000, 3}, {30, 99, 150, 3}};
   for (int way = 2; way < 22; ++way) links.insert(links.end(), {{0, way, 1000, 2}, {way, 99, 20, 2}});

@@ -1,4 +1,4 @@
-#include "forward/fib.h"
+#include "dataplane/forward/fib.h"
 
 #include <gtest/gtest.h>
 

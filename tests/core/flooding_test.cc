@@ -1,4 +1,4 @@
-#include "routing/flooding.h"
+#include "control/flood/flooding.h"
 
 #include <gtest/gtest.h>
 

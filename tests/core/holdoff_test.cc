@@ -1,5 +1,5 @@
 // The router is a, and its verdict is on a, b, c.
-#include "audit/holdoff.h"
+#include "control/audit/holdoff.h"
 
 #include <gmock/gmock.h>
 

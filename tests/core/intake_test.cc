@@ -1,4 +1,4 @@
-#include "forward/intake.h"
+#include "dataplane/forward/intake.h"
 
 #include <gtest/gtest.h>
 

@@ -1,8 +1,8 @@
 // A ledger with a disk, and records to put into it.
 #pragma once
 
+#include "control/ledger/ledger.h"
 #include "router/config.h"
-#include "verdict/ledger.h"
 
 namespace tallymesh::verdict {
 

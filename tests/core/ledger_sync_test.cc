@@ -1,5 +1,5 @@
 // What a router sends its neighbour of its ledger, and in which order.
-#include "verdict/ledger_sync.h"
+#include "control/sync/ledger_sync.h"
 
 #include <fmt/format.h>
 #include <gmock/gmock.h>

@@ -1,4 +1,4 @@
-#include "link/liveness.h"
+#include "dataplane/link/liveness.h"
 
 #include <gmock/gmock.h>
 
@@ -55,7 +55,7 @@ TEST_F(ANeighbour, WithAnyLongerDeadTimeSendsFewerHellosButNeedNotBeProbed) {
 }
 
 TEST_F(ANeighbour, ThatAnswersInTimeIsNotProbed) {
-  for (int turn = 0; turn < 100; ++turn) ASSERT_TRUE(answers_after(kRoundTrip + limits::kReceiptDelay));
+  for (int turn = 0; turn < 100; ++turn) ASSERT_TRUE(answers_after(kRoundTrip + limits::kAckDelay));
   EXPECT_EQ(probes_, 0);
   EXPECT_EQ(liveness_.dead_time(now_), kDeadTime);
 }

@@ -13,9 +13,9 @@ Route route_of_length(size_t routers) {
   return route;
 }
 
-Buffer marker_on(const Route& route, uint32_t sequence = 5) {
+Buffer probe_on(const Route& route, uint32_t sequence = 5) {
   Buffer frame;
-  Stamp::put(frame, route, RunId{4}, sequence, StampTime{6}, /*ecn_capable=*/true);
+  RouteHeader::put(frame, route, RunId{4}, sequence, HeaderTime{6}, /*ecn_capable=*/true);
   frame.resize(frame.size() + kPacketTagSize);
   return frame;
 }
@@ -23,25 +23,25 @@ Buffer marker_on(const Route& route, uint32_t sequence = 5) {
 TEST(ARouteInAFrame, IsReadBackAtEveryLength) {
   for (size_t routers = 2; routers <= kMaxRoute; ++routers) {
     const Route route = route_of_length(routers);
-    const Buffer frame = marker_on(route);
+    const Buffer frame = probe_on(route);
     EXPECT_EQ(frame.size(), packet_overhead(routers));
-    const Stamp stamp = Packet::parse(frame).value_or(Packet()).stamp;
-    EXPECT_EQ(stamp.route.copy(), route);
-    EXPECT_EQ(stamp.sequence, 5);
-    EXPECT_TRUE(stamp.ecn_capable);
+    const RouteHeader header = Packet::parse(frame).value_or(Packet()).header;
+    EXPECT_EQ(header.route.copy(), route);
+    EXPECT_EQ(header.sequence, 5);
+    EXPECT_TRUE(header.ecn_capable);
     const Notice notice{route, RunId{4}, static_cast<uint8_t>(routers - 2)};
     EXPECT_EQ(Notice::parse(notice.write()), notice);
   }
 }
 
 TEST(ARouteInAFrame, TakesAnotherByteOnlyFrom63RoutersOn) {
-  EXPECT_EQ(marker_on(route_of_length(62)).size(), 24 + 2 * 62);
-  EXPECT_EQ(marker_on(route_of_length(63)).size(), 25 + 2 * 63);
+  EXPECT_EQ(probe_on(route_of_length(62)).size(), 24 + 2 * 62);
+  EXPECT_EQ(probe_on(route_of_length(63)).size(), 25 + 2 * 63);
 }
 
 TEST(ARouteInAFrame, IsRefusedIfItsLengthIsTooGreatOrInTheWrongFormOrCutOff) {
-  EXPECT_FALSE(Packet::parse(marker_on(route_of_length(kMaxRoute + 1))));
-  Buffer frame = marker_on(route_of_length(63));
+  EXPECT_FALSE(Packet::parse(probe_on(route_of_length(kMaxRoute + 1))));
+  Buffer frame = probe_on(route_of_length(63));
   EXPECT_FALSE(Packet::parse(Bytes(frame).first(1)));
   frame[1] = 62;
   EXPECT_FALSE(Packet::parse(frame));
@@ -49,7 +49,7 @@ TEST(ARouteInAFrame, IsRefusedIfItsLengthIsTooGreatOrInTheWrongFormOrCutOff) {
 
 TEST(ARouteInAFrame, DoesNotMakeAllItsPacketsLookAlikeToAQueue) {
   const Route route = route_of_length(kMaxRoute);
-  EXPECT_FALSE(std::ranges::equal(telling_start(marker_on(route, 1)), telling_start(marker_on(route, 2))));
+  EXPECT_FALSE(std::ranges::equal(telling_start(probe_on(route, 1)), telling_start(probe_on(route, 2))));
 }
 
 }  // namespace

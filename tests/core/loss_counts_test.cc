@@ -1,8 +1,8 @@
-#include "tally/loss_counts.h"
+#include "dataplane/count/loss_counts.h"
 
 #include <gtest/gtest.h>
 
-namespace tallymesh::tally {
+namespace tallymesh::count {
 namespace {
 
 TEST(LossCounts, CountsWhatIsShedForEachCustomerAndStillHasRoomForPlaces) {
@@ -19,4 +19,4 @@ TEST(LossCounts, CountsWhatIsShedForEachCustomerAndStillHasRoomForPlaces) {
 }
 
 }  // namespace
-}  // namespace tallymesh::tally
+}  // namespace tallymesh::count

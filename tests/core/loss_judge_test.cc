@@ -1,5 +1,5 @@
 // The judge alone, with no router around it. Each threshold is tried one packet below its edge, and at it.
-#include "audit/loss_judge.h"
+#include "control/audit/loss_judge.h"
 
 #include <gmock/gmock.h>
 
@@ -16,14 +16,14 @@ class ALossJudge : public testing::Test {
     uint32_t lost = 0;  // for whatever reason, the following included
     uint32_t in_own_queue = 0;
     uint32_t in_outage = 0;
-    Pleas pleas{};
+    OverflowReports overflow_reports{};
     uint32_t guaranteed = 0;  // of the lost ones
     Shortage shortage{};
     std::array<bool, 2> stood_still{};  // this end, and the other
   };
 
   LossJudge next(const Traffic& traffic) {
-    tally::Entry& entry = segment_.entries.emplace_back();
+    count::Entry& entry = segment_.entries.emplace_back();
     entry.interval = interval_++;
     entry.sent.shares = {{traffic.sent, 0}};
     entry.overflowed.all = traffic.in_own_queue;
@@ -40,7 +40,7 @@ class ALossJudge : public testing::Test {
     ours.mutable_sent()->add_packets(traffic.sent);
     theirs.mutable_arrived()->add_packets(traffic.sent - traffic.lost);
     theirs.mutable_arrived()->add_by_interval(traffic.sent - traffic.lost);
-    return offences_in(std::move(judge).on_summaries(ours, theirs, traffic.pleas));
+    return offences_in(std::move(judge).on_summaries(ours, theirs, traffic.overflow_reports));
   }
   Offences judge(const Traffic& traffic) { return compare(next(traffic), traffic); }
   // On a new segment, the offences of the last of so many like intervals and one more.
@@ -56,17 +56,17 @@ class ALossJudge : public testing::Test {
     for (const Judgement::Charge& charge : judgement.charges) all.push_back(charge.offence);
     return all;
   }
-  tally::Entry& last() { return segment_.entries.back(); }
+  count::Entry& last() { return segment_.entries.back(); }
 
   const Offences none_{};
   const Offences strike_{Offence::kSomeLoss};
   const Offences heavy_{Offence::kSomeLoss, Offence::kHeavyLoss};
-  tally::Segment segment_{.route = {RouterId{1}, RouterId{2}, RouterId{3}}, .outages = {0, 0}};
-  tally::Interval interval_ = 1000;
+  count::Segment segment_{.route = {RouterId{1}, RouterId{2}, RouterId{3}}, .outages = {0, 0}};
+  count::Interval interval_ = 1000;
 };
 
 TEST_F(ALossJudge, GivesAStrikeForOnePacketThatNothingExplains) {
-  Traffic traffic{.lost = 7, .in_own_queue = 1, .in_outage = 2, .pleas = {.declared = 3, .undeclared = 1}};
+  Traffic traffic{.lost = 7, .in_own_queue = 1, .in_outage = 2, .overflow_reports = {.declared = 3, .undeclared = 1}};
   EXPECT_EQ(judge_alone(traffic), none_);
   ++traffic.lost;
   EXPECT_EQ(judge_alone(traffic), strike_);
@@ -74,7 +74,7 @@ TEST_F(ALossJudge, GivesAStrikeForOnePacketThatNothingExplains) {
 
 TEST_F(ALossJudge, GivesAStrikeForUndatedPacketsThatOnlyOverflowCouldAccountFor) {
   const auto with_undated = [&](uint64_t packets) { return offences_in(again().on_undated(packets, 9000 + packets)); };
-  const Traffic traffic{.lost = 1000, .in_own_queue = 500, .in_outage = 2, .pleas = {.declared = 495}};
+  const Traffic traffic{.lost = 1000, .in_own_queue = 500, .in_outage = 2, .overflow_reports = {.declared = 495}};
   std::ignore = next(traffic);
   EXPECT_EQ(with_undated(1000), none_);  // it is yet to be judged
   compare(again(), traffic);
@@ -84,7 +84,7 @@ TEST_F(ALossJudge, GivesAStrikeForUndatedPacketsThatOnlyOverflowCouldAccountFor)
 }
 
 TEST_F(ALossJudge, TakesNoOverflowForAPacketWithinItsFloor) {
-  EXPECT_EQ(judge({.lost = 1, .pleas = {.declared = 9, .undeclared = 9}, .guaranteed = 1}), strike_);
+  EXPECT_EQ(judge({.lost = 1, .overflow_reports = {.declared = 9, .undeclared = 9}, .guaranteed = 1}), strike_);
   EXPECT_EQ(last().debit, 1);
 }
 
@@ -108,12 +108,12 @@ TEST_F(ALossJudge, TakesHeavyLossNearAnOutageForAFailure) {
 
 // 1.7% of 70,000 are 1,190, and 700 of those are normal overflow.
 TEST_F(ALossJudge, AddsUpDebitsAndOverflowOverHalfAMinuteWithoutAnOutage) {
-  const Traffic full{.lost = 100, .pleas = {.undeclared = 100}};
-  EXPECT_EQ(judge_after(6, full, {.lost = 589, .pleas = full.pleas}), strike_);
-  EXPECT_EQ(judge_after(6, full, {.lost = 590, .pleas = full.pleas}),
+  const Traffic full{.lost = 100, .overflow_reports = {.undeclared = 100}};
+  EXPECT_EQ(judge_after(6, full, {.lost = 589, .overflow_reports = full.overflow_reports}), strike_);
+  EXPECT_EQ(judge_after(6, full, {.lost = 590, .overflow_reports = full.overflow_reports}),
             (Offences{Offence::kSomeLoss, Offence::kLossWithOverflow}));
-  EXPECT_EQ(judge_after(6, full, {.lost = 591, .in_outage = 1, .pleas = full.pleas}), strike_);
-  EXPECT_EQ(judge_after(4, full, {.lost = 590, .pleas = full.pleas}), strike_);
+  EXPECT_EQ(judge_after(6, full, {.lost = 591, .in_outage = 1, .overflow_reports = full.overflow_reports}), strike_);
+  EXPECT_EQ(judge_after(4, full, {.lost = 590, .overflow_reports = full.overflow_reports}), strike_);
 }
 
 TEST_F(ALossJudge, DebitsNothingInAShortageButFindsLossInNineSpansInARow) {
@@ -130,7 +130,7 @@ TEST_F(ALossJudge, DebitsNothingInAShortageButFindsLossInNineSpansInARow) {
 TEST_F(ALossJudge, CountsASavedUpSummaryForAsManyOfItsLastIntervalsAsHaveEachLost) {
   const auto counted = [&](const std::vector<uint32_t>& losses) {
     segment_.losing_spans = 0;
-    const tally::Interval first = interval_;
+    const count::Interval first = interval_;
     pb::Summary ours;
     pb::Summary theirs;
     uint32_t arrived = 0;
@@ -182,7 +182,7 @@ TEST_F(ALossJudge, CountsWhatItsOwnQueueDroppedInTheRateOfHeavyLossButNotOfStead
 }
 
 TEST_F(ALossJudge, ExcusesOneBurstObjectsToTheNextAndChargesItIfNobodyDeclaresIt) {
-  const Traffic burst{.lost = 200, .pleas = {.undeclared = 200}};
+  const Traffic burst{.lost = 200, .overflow_reports = {.undeclared = 200}};
   EXPECT_EQ(judge(burst), none_);
   EXPECT_TRUE(last().is_settled);
   EXPECT_EQ(judge(burst), none_);
@@ -195,7 +195,7 @@ TEST_F(ALossJudge, ExcusesOneBurstObjectsToTheNextAndChargesItIfNobodyDeclaresIt
 
 // A detour is often the way back of older traffic.
 TEST_F(ALossJudge, LimitsABurstOnlyAfterSixIntervalsWithPacketsInItsOwnDirection) {
-  const Traffic burst{.lost = 5000, .pleas = {.undeclared = 5000}};
+  const Traffic burst{.lost = 5000, .overflow_reports = {.undeclared = 5000}};
   for (const int with_packets : {5, 6}) {
     judge_after(7, {.sent = 0}, {.sent = 0});
     for (int interval = 1; interval < with_packets; ++interval) judge({});

@@ -1,22 +1,23 @@
-#include "wire/marks.h"
+#include "wire/frame_metadata.h"
 
 #include <gmock/gmock.h>
 
 namespace tallymesh::wire {
 namespace {
 
-TEST(AFramesMarks, ComeBackAsTheyWereSentInAsManyBytesAsTheQueueCounts) {
+TEST(AFramesMetadata, ComeBackAsTheyWereSentInAsManyBytesAsTheQueueCounts) {
   for (const size_t size : {size_t{30}, kLargestShortFrame, kLargestShortFrame + 1, kLargestFrame}) {
-    for (const Marks& sent : {Marks{}, Marks{.is_congested = true}, Marks{.is_untraced = true},
-                              Marks{{63, 64, -64, -65}, true}, Marks{{kVoidDate, INT32_MAX, 0, 8192}, false, true}}) {
+    for (const FrameMetadata& sent :
+         {FrameMetadata{}, FrameMetadata{.is_congested = true}, FrameMetadata{.is_untraced = true},
+          FrameMetadata{{63, 64, -64, -65}, true}, FrameMetadata{{kVoidDate, INT32_MAX, 0, 8192}, false, true}}) {
       const Buffer frame(size, 7);
       Buffer content;
       put_frame(content, frame, sent);
       EXPECT_EQ(content.size(), framed_size(frame, sent));
       size_t seen = 0;
-      EXPECT_TRUE(for_each_frame(content, [&](Bytes got, const Marks& marks) {
+      EXPECT_TRUE(for_each_frame(content, [&](Bytes got, const FrameMetadata& metadata) {
         seen += got.size();
-        EXPECT_THAT(marks, testing::FieldsAre(sent.dates, sent.is_congested, sent.is_untraced));
+        EXPECT_THAT(metadata, testing::FieldsAre(sent.dates, sent.is_congested, sent.is_untraced));
       }));
       EXPECT_EQ(seen, size);
     }

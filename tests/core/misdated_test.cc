@@ -1,8 +1,8 @@
 // What was dated by a clock that was ahead: the mesh's own, or that of the operator's laptop.
 #include <gmock/gmock.h>
 
+#include "control/ledger/branches.h"
 #include "core/keeper.h"
-#include "verdict/branches.h"
 
 namespace tallymesh::verdict {
 namespace {

@@ -1,4 +1,4 @@
-#include "verdict/naming.h"
+#include "control/ledger/naming.h"
 
 #include <gmock/gmock.h>
 

@@ -1,4 +1,4 @@
-#include "link/offers.h"
+#include "control/flood/offers.h"
 
 #include <gmock/gmock.h>
 

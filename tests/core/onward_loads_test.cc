@@ -1,4 +1,4 @@
-#include "forward/onward_loads.h"
+#include "dataplane/forward/onward_loads.h"
 
 #include <gtest/gtest.h>
 
@@ -21,7 +21,7 @@ class OnwardLoadsTest : public testing::Test {
 
   void hand(size_t bytes, RouterId ingress = RouterId{9}, RouterId beyond = kBeyond) {
     Buffer frame;
-    wire::Stamp::put(frame, {ingress, kSelf, kNeighbor, beyond}, wire::RunId{1}, 0, {});
+    wire::RouteHeader::put(frame, {ingress, kSelf, kNeighbor, beyond}, wire::RunId{1}, 0, {});
     frame.resize(bytes);
     loads_.add(wire::Packet::parse(frame).value(), 1, meters_[{ingress, beyond}]);
   }

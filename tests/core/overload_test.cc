@@ -1,4 +1,4 @@
-#include "link/overload.h"
+#include "dataplane/link/overload.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "link/pace.h"
+#include "dataplane/link/pace.h"
 
 #include <gtest/gtest.h>
 
@@ -32,7 +32,7 @@ Shares overfill(size_t buffer, double rate = 1) {
     const auto tell = [&](Progress progress) {
       progress.waiting_bytes = (waiting.size() + missing.size()) * kBytes;
       for (const Sent& one : missing) progress.oldest_wait = std::max(progress.oldest_wait, now - one.first);
-      pace.on_receipt(now, progress);
+      pace.on_ack(now, progress);
     };
     const auto send = [&](Instant first) {
       const bool fits = waiting.size() < buffer;
@@ -68,7 +68,7 @@ Progress arrival_after(Duration round_trip) {
           .arrived_bytes = kBytes,
           .largest_arrived = kBytes,
           .round_trip = round_trip,
-          .waiting_bytes = (round_trip + limits::kReceiptDelay) / 1ms * kBytes};
+          .waiting_bytes = (round_trip + limits::kAckDelay) / 1ms * kBytes};
 }
 
 // Or the far end would call the wire lossy.
@@ -94,7 +94,7 @@ TEST(Pace, SetsNoLimitForAWayThatHasBecomeMuchLonger) {
   for (int ms = 0; ms < 10'000; ++ms) {
     const Duration way = ms < 2000 ? 2ms : ms < 2150 ? 151ms : 300ms;
     const Duration noise = ms % 500 * 1us;
-    pace.on_receipt(Instant(1h) + ms * 1ms, arrival_after(way + noise));
+    pace.on_ack(Instant(1h) + ms * 1ms, arrival_after(way + noise));
     ASSERT_EQ(pace.bytes_per_second(), 0) << ms;
   }
 }
@@ -104,7 +104,7 @@ TEST(Pace, SetsNoLimitForALongerWayWhoseDelaySwings) {
   bool was_limited = false;
   for (int ms = 0; ms < 10'000; ++ms) {
     const Duration way = ms < 2000 ? 2ms : 300ms + ms % 2000 / 50 * 1ms;
-    pace.on_receipt(Instant(1h) + ms * 1ms, arrival_after(way));
+    pace.on_ack(Instant(1h) + ms * 1ms, arrival_after(way));
     was_limited |= pace.bytes_per_second() > 0;
   }
   EXPECT_FALSE(was_limited);
@@ -116,7 +116,7 @@ TEST(Pace, RisesOnACalmCertifiedWireThoughNothingWaitsForIt) {
     Pace pace;
     pace.set_certified(is_certified);
     pace.on_told(Instant(1h), 2e6);
-    for (int ms = 0; ms < 2000; ++ms) pace.on_receipt(Instant(1h) + ms * 1ms, arrival_after(2ms));
+    for (int ms = 0; ms < 2000; ++ms) pace.on_ack(Instant(1h) + ms * 1ms, arrival_after(2ms));
     EXPECT_EQ(pace.bytes_per_second() > 2e7, is_certified);
   }
 }
@@ -129,13 +129,13 @@ bool begins_amid_repairs(size_t arriving, size_t repairs, size_t smallest_repair
     pace.on_repair(smallest_repair, /*is_first=*/false);
     for (size_t sent = 0; sent < repairs * kBytesPerTurn; sent += 1500) pace.on_repair(1500, /*is_first=*/false);
     const auto arrived = static_cast<int64_t>(kBytesPerTurn / arriving);
-    pace.on_receipt(Instant(1h) + turn * 10ms, {.arrived = arrived,
-                                                .arrived_bytes = kBytesPerTurn,
-                                                .largest_arrived = arriving,
-                                                .lost = 3 * arrived,
-                                                .round_trip = 2ms,
-                                                .received_bytes = kBytesPerTurn + pieces,
-                                                .received_in = 10ms});
+    pace.on_ack(Instant(1h) + turn * 10ms, {.arrived = arrived,
+                                            .arrived_bytes = kBytesPerTurn,
+                                            .largest_arrived = arriving,
+                                            .lost = 3 * arrived,
+                                            .round_trip = 2ms,
+                                            .received_bytes = kBytesPerTurn + pieces,
+                                            .received_in = 10ms});
   }
   return pace.bytes_per_second() > 0;
 }

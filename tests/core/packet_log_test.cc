@@ -1,4 +1,4 @@
-#include "tally/packet_log.h"
+#include "dataplane/count/packet_log.h"
 
 #include <gtest/gtest.h>
 
@@ -6,7 +6,7 @@
 
 #include "base/limits.h"
 
-namespace tallymesh::tally {
+namespace tallymesh::count {
 namespace {
 
 constexpr RouterId kUpstream{1};
@@ -15,8 +15,8 @@ class APacketLog : public testing::Test {
  protected:
   wire::Packet packet(uint32_t sequence, Duration ahead = 0s, uint8_t content = 0) {
     Buffer& frame = frames_.emplace_back();
-    wire::Stamp::put(frame, {kUpstream, RouterId{2}, RouterId{3}}, wire::RunId{1}, sequence,
-                     wire::stamp_time(clock_.mesh() + ahead));
+    wire::RouteHeader::put(frame, {kUpstream, RouterId{2}, RouterId{3}}, wire::RunId{1}, sequence,
+                           wire::header_time(clock_.mesh() + ahead));
     frame.resize(frame.size() + 100, content);
     return wire::Packet::parse(frame).value();
   }
@@ -36,7 +36,7 @@ TEST_F(APacketLog, RemembersAnyAgeUpToTheLongestLifetime) {
   EXPECT_NEAR(log_.account(kUpstream, packet(1, -limits::kLongestLifetime)).age_ms, limits::kLongestLifetime / 1ms, 16);
 }
 
-// Else one neighbour's early stamp would make the router deny that second's packets to all its neighbours.
+// Else one neighbour's early route header would make the router deny that second's packets to all its neighbours.
 TEST_F(APacketLog, KeepsASecondThoughTheClockIsSlewedBackJustAsItOpens) {
   constexpr Duration kHorizon = limits::kLongestLifetime + limits::kLargestSkew;
   wait(4s - kHorizon);
@@ -54,11 +54,11 @@ TEST_F(APacketLog, CountsTwinsAndTellsAnAlteredPacketFromItsOriginal) {
   log_.took(kUpstream, packet(1));
   log_.took(kUpstream, packet(1, 0s, 7));
   log_.lost(kUpstream, packet(1), PacketLog::Fate::kOverflow);
-  EXPECT_EQ(log_.account(kUpstream, packet(1).stamp).took, 3);
-  EXPECT_EQ(log_.account(kUpstream, packet(1).stamp).others(), 2);
+  EXPECT_EQ(log_.account(kUpstream, packet(1).header).took, 3);
+  EXPECT_EQ(log_.account(kUpstream, packet(1).header).others(), 2);
   EXPECT_EQ(log_.account(kUpstream, packet(1)).took, 2);
-  EXPECT_EQ(log_.account(kUpstream, packet(2).stamp).took, 0);
-  EXPECT_FALSE(log_.account(kUpstream, packet(2).stamp).blind);
+  EXPECT_EQ(log_.account(kUpstream, packet(2).header).took, 0);
+  EXPECT_FALSE(log_.account(kUpstream, packet(2).header).blind);
 }
 
 TEST_F(APacketLog, KeepsApartWhatEachNeighbourSent) {
@@ -67,9 +67,9 @@ TEST_F(APacketLog, KeepsApartWhatEachNeighbourSent) {
   log_.lost(kOther, packet(1), PacketLog::Fate::kOverflow);
   EXPECT_EQ(log_.account(kUpstream, packet(1)).took, 1);
   EXPECT_EQ(log_.account(kUpstream, packet(1)).others(), 1);
-  EXPECT_EQ(log_.account(kOther, packet(1).stamp).took, 2);
-  EXPECT_EQ(log_.account(kOther, packet(1).stamp).others(), 1);
-  EXPECT_EQ(log_.account(RouterId{3}, packet(1).stamp).took, 0);
+  EXPECT_EQ(log_.account(kOther, packet(1).header).took, 2);
+  EXPECT_EQ(log_.account(kOther, packet(1).header).others(), 1);
+  EXPECT_EQ(log_.account(RouterId{3}, packet(1).header).took, 0);
 }
 
 TEST_F(APacketLog, NoticesAnyChangedByteAndAddedZeroInALongPacket) {
@@ -78,7 +78,7 @@ TEST_F(APacketLog, NoticesAnyChangedByteAndAddedZeroInALongPacket) {
   frame.resize(1001);
   const auto took = [&] { return log_.account(kUpstream, wire::Packet::parse(frame).value()).took; };
   log_.took(kUpstream, wire::Packet::parse(frame).value());
-  for (uint8_t& byte : std::span(frame).subspan(packet(1).stamp.bytes.size())) {
+  for (uint8_t& byte : std::span(frame).subspan(packet(1).header.bytes.size())) {
     ++byte;
     ASSERT_EQ(took(), 0);
     --byte;
@@ -97,12 +97,12 @@ TEST_F(APacketLog, CountsAlikeInBlocksThatAreSortedAndInTheOneThatIsNot) {
     if (sequence % 2 == 0) log_.lost(kUpstream, twin, PacketLog::Fate::kOverflow);
   }
   for (uint32_t sequence = 0; sequence < kPackets; ++sequence) {
-    ASSERT_EQ(log_.account(kUpstream, packet(sequence).stamp).others(), 1);
+    ASSERT_EQ(log_.account(kUpstream, packet(sequence).header).others(), 1);
   }
-  EXPECT_EQ(log_.account(kUpstream, packet(kPackets).stamp).took, kPackets);
-  EXPECT_EQ(log_.account(kUpstream, packet(kPackets).stamp).others(), kPackets / 2);
+  EXPECT_EQ(log_.account(kUpstream, packet(kPackets).header).took, kPackets);
+  EXPECT_EQ(log_.account(kUpstream, packet(kPackets).header).others(), kPackets / 2);
   EXPECT_EQ(log_.account(kUpstream, packet(kPackets, 0s, 1)).others(), kPackets / 4);
-  EXPECT_EQ(log_.account(kUpstream, packet(kPackets + 1).stamp).took, 0);
+  EXPECT_EQ(log_.account(kUpstream, packet(kPackets + 1).header).took, 0);
 }
 
 TEST_F(APacketLog, NoticesEveryFlippedBitAndAddedZeroUnderAnyRandomKey) {
@@ -120,13 +120,13 @@ TEST_F(APacketLog, NoticesEveryFlippedBitAndAddedZeroUnderAnyRandomKey) {
       const auto variant = wire::Packet::parse(bytes);
       if (!variant) continue;
       ASSERT_EQ(log.account(kUpstream, *variant).took, 0);
-      ASSERT_EQ(log.account(kUpstream, variant->stamp).took,
-                std::ranges::equal(variant->stamp.bytes, original.stamp.bytes));
+      ASSERT_EQ(log.account(kUpstream, variant->header).took,
+                std::ranges::equal(variant->header.bytes, original.header.bytes));
     }
   }
 }
 
-TEST_F(APacketLog, NeverDeniesAPacketThatItTookWhateverItsStampAndTheClockDo) {
+TEST_F(APacketLog, NeverDeniesAPacketThatItTookWhateverItsHeaderAndTheClockDo) {
   std::vector<wire::Packet> taken;
   for (const Duration step : {0s, 1s, 20s, -3600s, 1s, 3600s, -15s, 5s}) {
     clock_.adjust(step);
@@ -135,8 +135,8 @@ TEST_F(APacketLog, NeverDeniesAPacketThatItTookWhateverItsStampAndTheClockDo) {
     }
     wait(1s);
     for (const wire::Packet& one : taken) {
-      const auto account = log_.account(kUpstream, one.stamp);
-      ASSERT_TRUE(account.blind || account.took == 1) << one.stamp.sequence;
+      const auto account = log_.account(kUpstream, one.header);
+      ASSERT_TRUE(account.blind || account.took == 1) << one.header.sequence;
     }
   }
 }
@@ -148,7 +148,7 @@ TEST_F(APacketLog, SeesAgainAtOnceWhenAClockThatWasAheadIsSetRight) {
   clock_.adjust(-1h);
   wait(1s);
   log_.took(kUpstream, packet(2));
-  EXPECT_EQ(log_.account(kUpstream, packet(2).stamp).took, 1);
+  EXPECT_EQ(log_.account(kUpstream, packet(2).header).took, 1);
 }
 
 TEST_F(APacketLog, SaysNothingOfWhatCrossedALinkBeforeTheNeighbourRebooted) {
@@ -156,9 +156,9 @@ TEST_F(APacketLog, SaysNothingOfWhatCrossedALinkBeforeTheNeighbourRebooted) {
   log_.took(kUpstream, before);
   log_.on_reboot(kUpstream);
   wait(2s);
-  EXPECT_TRUE(log_.is_blind_to(kUpstream, before.stamp));
-  EXPECT_FALSE(log_.is_blind_to(kUpstream, packet(2).stamp));
+  EXPECT_TRUE(log_.is_blind_to(kUpstream, before.header));
+  EXPECT_FALSE(log_.is_blind_to(kUpstream, packet(2).header));
 }
 
 }  // namespace
-}  // namespace tallymesh::tally
+}  // namespace tallymesh::count

@@ -1,11 +1,11 @@
-#include "routing/paths.h"
+#include "control/routing/paths.h"
 
 #include <gmock/gmock.h>
 
 #include <random>
 
-#include "routing/guide.h"
-#include "routing/paths_that_fit.h"
+#include "control/routing/guide.h"
+#include "control/routing/paths_that_fit.h"
 #include "wire/packet.h"
 
 namespace tallymesh::routing {
@@ -42,7 +42,7 @@ Tree tree(const Links& links, const Route& segment, Penalty penalty, uint16_t so
   return {mesh(links), RouterId{source}, avoid, counters};
 }
 
-// 0 - 1 - 2 - 3, with a dearer way from 0 to 2 by 4.
+// 0 - 1 - 2 - 3, with a costlier way from 0 to 2 by 4.
 const Links kKite{{0, 1, 1}, {1, 2, 1}, {2, 3, 1}, {0, 4, 5}, {4, 2, 5}};
 
 TEST(Paths, LeaveASegmentInBothDirectionsAndStillUseItsParts) {
@@ -188,7 +188,7 @@ void each_route(const Topology& topology, Route& route, const std::function<void
   }
 }
 
-// A cheap line, with dear links that skip a few routers.
+// A cheap line, with costly links that skip a few routers.
 Links line_with_shortcuts(uint16_t size, std::mt19937& dice) {
   Links links;
   for (uint16_t b = 1; b < size; ++b) {

@@ -1,4 +1,4 @@
-#include "audit/penalty.h"
+#include "control/audit/penalty.h"
 
 #include <gmock/gmock.h>
 

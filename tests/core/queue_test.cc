@@ -1,10 +1,10 @@
-#include "link/queue.h"
+#include "dataplane/link/queue.h"
 
 #include <gtest/gtest.h>
 
 #include "base/codec.h"
+#include "dataplane/link/fullness.h"
 #include "known_bug.h"
-#include "link/fullness.h"
 
 namespace tallymesh::link {
 namespace {
@@ -52,10 +52,10 @@ Outcome offer(std::span<Source> sources, uint64_t capacity_bps = kCapacity) {
     drops.push_back(now);
     ++sources[dropped.frame[1]].dropped;
   });
-  const auto arrive = [&](Bytes frame, const wire::Marks& marks) {
+  const auto arrive = [&](Bytes frame, const wire::FrameMetadata& metadata) {
     Source& source = sources[frame[1]];
     ++source.passed;
-    source.marked += marks.is_congested;
+    source.marked += metadata.is_congested;
     source.longest_wait = std::max(source.longest_wait, now - load<Instant>(&frame[2]));
   };
   double last_load = 0;
@@ -73,9 +73,9 @@ Outcome offer(std::span<Source> sources, uint64_t capacity_bps = kCapacity) {
       }
       last_load = queue.load();
     }
-    while (const auto parcel = queue.pop(now)) {
-      wire::for_each_frame(parcel->body(), arrive);
-      meter.add(now, parcel->body().size());
+    while (const auto buffer = queue.pop(now)) {
+      wire::for_each_frame(buffer->body(), arrive);
+      meter.add(now, buffer->body().size());
     }
   }
   const auto is_explained = [&](Instant drop) {
@@ -84,8 +84,8 @@ Outcome offer(std::span<Source> sources, uint64_t capacity_bps = kCapacity) {
   return {std::ranges::all_of(drops, is_explained), meter.carried(Instant(), Instant::max()), last_load};
 }
 
-// Whether a marker is dropped that waits while control messages take this much of a link's time.
-bool drops_a_marker_after(Duration wait) {
+// Whether a probe is dropped that waits while control messages take this much of a link's time.
+bool drops_a_probe_after(Duration wait) {
   constexpr size_t kBytesInATick = 100;
   BufferPool pool;
   crypto::Random random{crypto::Secret()};
@@ -104,14 +104,14 @@ bool drops_a_marker_after(Duration wait) {
   return is_dropped;
 }
 
-TEST(Queue, DropsAMarkerOnlyIfItWouldBeTooLateToCount) {
-  EXPECT_FALSE(drops_a_marker_after(400ms));
-  EXPECT_TRUE(drops_a_marker_after(1s));
+TEST(Queue, DropsAProbeOnlyIfItWouldBeTooLateToCount) {
+  EXPECT_FALSE(drops_a_probe_after(400ms));
+  EXPECT_TRUE(drops_a_probe_after(1s));
 }
 
-// The ordinary packets of that ingress starve, and so it sends a marker, which is dropped last.
-TEST(Queue, LetsNoExpeditedSurgeRideOnTheTurnOfAMarker) {
-  FairLines lines{crypto::Secret()};
+// The ordinary packets of that ingress starve, and so it sends a probe, which is dropped last.
+TEST(Queue, LetsNoExpeditedSurgeRideOnTheTurnOfAProbe) {
+  FairQueue lines{crypto::Secret()};
   const auto add = [&](Origin origin, size_t load) { lines.add({}, origin, Buffer(kPacket), load).stale_after = 1; };
   add(from(1), 0);
   for (int packet = 0; packet < 100; ++packet) {
@@ -384,7 +384,7 @@ TEST(Queue, MarksBeforeItDropsIfThePacketsCanBeMarked) {
 }
 
 TEST(Queue, PassesOnAMarkThatAnEarlierQueueMade) {
-  std::array sources{Source{{.router = RouterId{1}, .ecn_capable = true, .marks = {.is_congested = true}}, 100}};
+  std::array sources{Source{{.router = RouterId{1}, .ecn_capable = true, .metadata = {.is_congested = true}}, 100}};
   offer(sources);
   EXPECT_EQ(sources[0].marked, 5 * 100);
 }
@@ -432,7 +432,7 @@ TEST(AThinQueue, LeavesTheClaimedAFifthBesideARescuedSurge) {
   EXPECT_NEAR(sources[1].passed, 5 * 20, 10);
 }
 
-// It has just sent its second parcel, is in debt for that, and more packets wait.
+// It has just sent its second buffer, is in debt for that, and more packets wait.
 class AFullThinQueue : public testing::Test {
  protected:
   AFullThinQueue() {
@@ -451,21 +451,19 @@ class AFullThinQueue : public testing::Test {
   Queue queue_{kThinCapacity, 9000, pool_, random_, [](const Waiting&) {}};
 };
 
-TEST_F(AFullThinQueue, SendsPacketsEarlyWithAReceipt) {
+TEST_F(AFullThinQueue, SendsPacketsEarlyWithAnAck) {
   EXPECT_FALSE(queue_.pop(now_ + 50ms));
-  EXPECT_GE(queue_.pop(now_ + 50ms, /*is_receipt_due=*/true).value().packets, 4);
+  EXPECT_GE(queue_.pop(now_ + 50ms, /*is_ack_due=*/true).value().packets, 4);
 }
 
-TEST_F(AFullThinQueue, SendsNoMoreForReceiptsThatAreAlwaysDue) {
-  EXPECT_FALSE(queue_.pop(now_, /*is_receipt_due=*/true));
-}
+TEST_F(AFullThinQueue, SendsNoMoreForAcksThatAreAlwaysDue) { EXPECT_FALSE(queue_.pop(now_, /*is_ack_due=*/true)); }
 
 TEST_F(AFullThinQueue, KeepsAReportForTheNextPackets) {
   push_report();
   EXPECT_FALSE(queue_.pop(now_ + 50ms));
-  const Parcel parcel = queue_.pop(now_ + 95ms).value();
-  EXPECT_GT(parcel.packets, 0);
-  EXPECT_GT(parcel.control_bytes, 0);
+  const DatagramBuffer buffer = queue_.pop(now_ + 95ms).value();
+  EXPECT_GT(buffer.packets, 0);
+  EXPECT_GT(buffer.control_bytes, 0);
 }
 
 TEST_F(AFullThinQueue, KeepsNoReportForOverATenthOfASecond) {

@@ -1,4 +1,4 @@
-#include "steer/ranks.h"
+#include "dataplane/forward/ranks.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "router/recent_refusals.h"
+#include "manage/recent_refusals.h"
 
 #include <gtest/gtest.h>
 

@@ -1,5 +1,5 @@
 // Findings that are larger than a message.
-#include "verdict/record_pieces.h"
+#include "control/ledger/record_pieces.h"
 
 #include <gmock/gmock.h>
 

@@ -6,7 +6,7 @@
 namespace tallymesh::audit {
 namespace {
 
-class AThinRunInALargeMesh : public testing::Test, tally::Observer, tally::IngressTallies::Listener {
+class AThinRunInALargeMesh : public testing::Test, count::Observer, count::SentRuns::Listener {
  protected:
   static constexpr Duration kSpacing = 40ms;
 
@@ -22,7 +22,7 @@ class AThinRunInALargeMesh : public testing::Test, tally::Observer, tally::Ingre
     });
   }
 
-  // The markers that thin runs share are not sent, as if other runs had them.
+  // The probes that thin runs share are not sent, as if other runs had them.
   void send_for(Duration time, bool arrive = true, wire::Class traffic_class = wire::Class::kOrdinary) {
     for (; time > 0s; time -= kSpacing, chain_.wait(kSpacing)) {
       Buffer frame;
@@ -39,14 +39,14 @@ class AThinRunInALargeMesh : public testing::Test, tally::Observer, tally::Ingre
   int reports_ = 0;
 
  private:
-  void on_outcomes(const Route&, std::span<const tally::Outcome>) override {}
+  void on_outcomes(const Route&, std::span<const count::Outcome>) override {}
   void on_report(const Route&, std::span<const wire::Note>) override {}
-  void on_damage(const Route&, const tally::Damage&) override { ++damages_; }
+  void on_damage(const Route&, const count::Damage&) override { ++damages_; }
   void on_disorder(const Route&, std::string_view, bool) override {}
   void on_link_failure(const Route&, size_t) override {}
 
   Chain chain_{3};
-  tally::IngressTallies tallies_{chain_[0].auditor.context, *this, *this};
+  count::SentRuns tallies_{chain_[0].auditor.context, *this, *this};
   int damages_ = 0;
 };
 

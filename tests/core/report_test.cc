@@ -12,10 +12,10 @@ const PairKey kThird({3});
 
 const PairKey* key_of(RouterId router) { return router == RouterId{2} ? &kSecond : &kThird; }
 
-Blemishes missing_every(uint64_t step) {
-  Blemishes blemishes;
-  for (uint64_t sequence = 1000; sequence < 1800; sequence += step) blemishes.missing.add(sequence);
-  return blemishes;
+Anomalies missing_every(uint64_t step) {
+  Anomalies anomalies;
+  for (uint64_t sequence = 1000; sequence < 1800; sequence += step) anomalies.missing.add(sequence);
+  return anomalies;
 }
 
 TEST(Report, NamesEveryMissingPacketInAtMostABitForEachSent) {
@@ -23,7 +23,7 @@ TEST(Report, NamesEveryMissingPacketInAtMostABitForEachSent) {
     const Buffer frame = Report::write(kRoute, RunId{9}, 1000, 800, missing_every(step), kEgress);
     const Report report = Report::parse(frame).value();
     EXPECT_TRUE(report.is_tagged_by(kEgress));
-    EXPECT_EQ(report.blemishes.missing, missing_every(step).missing);
+    EXPECT_EQ(report.anomalies.missing, missing_every(step).missing);
     EXPECT_LE(frame.size(), 40 + 800 / 8);
   }
 }
@@ -32,13 +32,13 @@ TEST(Report, ARouterCannotWriteANoteInAnothersNameOrMoveOneToAnotherReport) {
   const Buffer first = Report::write(kRoute, RunId{9}, 1000, 800, missing_every(50), kEgress);
   const Report report = Report::parse(first).value();
   Buffer noted = first;
-  report.add_note(noted, {2, 80ms, report.blemishes.missing}, kThird);
-  report.add_note(noted, {1, 0s, report.blemishes.missing}, kThird);
+  report.add_note(noted, {2, 80ms, report.anomalies.missing}, kThird);
+  report.add_note(noted, {1, 0s, report.anomalies.missing}, kThird);
   const auto notes = Report::parse(noted).value().notes(key_of);
   ASSERT_EQ(notes.size(), 1);
   EXPECT_EQ(notes[0].position, 2);
   EXPECT_EQ(notes[0].carried, 80ms);
-  EXPECT_EQ(notes[0].dropped, report.blemishes.missing);
+  EXPECT_EQ(notes[0].dropped, report.anomalies.missing);
 
   Buffer other = Report::write(kRoute, RunId{10}, 1000, 800, missing_every(50), kEgress);
   append(other, Bytes(noted).subspan(first.size()));

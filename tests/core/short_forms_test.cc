@@ -4,7 +4,7 @@
 #include <google/protobuf/text_format.h>
 
 #include "core/chain.h"
-#include "link/fair_lines.h"
+#include "dataplane/link/fair_queue.h"
 #include "wire/packed_exchange.h"
 #include "wire/packed_report.h"
 
@@ -35,7 +35,7 @@ class AShortReport : public testing::Test {
   const std::function<const PairKey*(RouterId)> writers_ = [this](RouterId router) {
     return router == RouterId{600} ? &egress_ : &inner_;
   };
-  Blemishes lost_;
+  Anomalies lost_;
   Buffer bare_;
   Buffer noted_;
 };
@@ -80,7 +80,7 @@ TEST_F(AShortReport, ShowsItsRouteAsALongOneDoes) {
 
 // At router 2. Most have come by way of 7, and a few by 8.
 TEST_F(AShortReport, GivesWayInAFullQueueIfItCameByTheBusiestBranch) {
-  link::FairLines lines({});
+  link::FairQueue lines({});
   for (int count = 0; count < 200; ++count) {
     const Route route = count % 5 == 0 ? audit::route({1, 2, 8, 601}) : audit::route({1, 2, 7, 600});
     const Buffer frame = Report::write(route, RunId{9}, 5, 20, lost_, egress_, /*may_be_short=*/true);

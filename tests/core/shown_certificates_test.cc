@@ -1,4 +1,4 @@
-#include "link/shown_certificates.h"
+#include "control/neighbor/shown_certificates.h"
 
 #include <gtest/gtest.h>
 

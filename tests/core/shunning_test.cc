@@ -30,16 +30,16 @@ bool is_suspected_for_its_overflow(bool spares_the_other, bool is_ingress_convic
   if (is_ingress_convicted) mesh.convict(RouterId{0});
   mesh.offer(0, 9, 1);
   mesh.run(2s);
-  using Fate = tally::Outcome::Fate;
+  using Fate = count::Outcome::Fate;
   for (int report = 0; report < 20; ++report) {
     mesh.skip(300ms);
-    std::vector<tally::Outcome> outcomes;
+    std::vector<count::Outcome> outcomes;
     for (uint32_t packet = 0; packet < 200; ++packet) {
       const bool is_victim = packet % 2 == 0;
       const bool is_lost = packet % 20 < 2 && (is_victim || !spares_the_other);
-      outcomes.push_back({static_cast<CustomerId>(packet % 2), tally::kNoBucket,
+      outcomes.push_back({static_cast<CustomerId>(packet % 2), count::kNoBucket,
                           is_lost ? Fate::kCongestion : Fate::kArrived, is_lost, packet % 2,
-                          wire::stamp_time(MeshTime(report * 300ms)), is_victim});
+                          wire::header_time(MeshTime(report * 300ms)), is_victim});
     }
     mesh.steering(0).on_outcomes(route({0, 1, 9}), outcomes);
   }
@@ -221,7 +221,7 @@ TEST(ASuspectThatWasInsideALossySegment, GetsItsVictimBackOnlyIfThatNeedsIt) {
   mesh.offer(2, 9, 0);
   EXPECT_EQ(share_after(1min), 0);
   EXPECT_EQ(share_after(2h), 0);
-  mesh.run(limits::kLongestExamination);  // of copies, which all pass
+  mesh.run(limits::kLongestCopyTest);  // of copies, which all pass
   const double after_a_day = share_after(0s);
   known_bug("readmitted-dropper", [&] { EXPECT_EQ(after_a_day, 0); });
 }
@@ -233,7 +233,7 @@ TEST(ASuspectWhoseTimeIsUp, GetsItsVictimBackOnlyOnceCopiesHavePassed) {
   mesh.steering(0).on_suspicion({route({0, 1, 9}), {RouterId{1}}, "it dropped", mesh.now()});
   EXPECT_EQ(mesh.run(25min), 0);
   mesh.conduct[1].dropped = 0;
-  mesh.run(limits::kDetourTime + limits::kLongestExamination);
+  mesh.run(limits::kDetourTime + limits::kLongestCopyTest);
   EXPECT_NEAR(mesh.share_through(0, 9, 1), 1, 1e-6);
 }
 

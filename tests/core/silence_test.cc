@@ -1,8 +1,8 @@
-#include "link/silence.h"
+#include "dataplane/link/silence.h"
 
 #include <gmock/gmock.h>
 
-#include "link/repair.h"
+#include "dataplane/link/windows.h"
 #include "wire/notice.h"
 
 namespace tallymesh::link {
@@ -10,11 +10,11 @@ namespace {
 
 class ABusyLink : public testing::Test {
  protected:
-  // Polls each millisecond from when a receipt was due. Returns how long the link took to seem silent, or `most`.
+  // Polls each millisecond from when an ACK was due. Returns how long the link took to seem silent, or `most`.
   Duration leave_unanswered(Duration most = 10s) {
     due_ = now_;
     for (; now_ < due_ + most; now_ += 1ms) {
-      probes_ += silence_.poll(now_, due_, 4ms, turns_);
+      probes_ += silence_.poll(now_, due_, 4ms, control_queue_);
       if (silence_.is_silent()) break;
     }
     return now_ - due_;
@@ -23,7 +23,7 @@ class ABusyLink : public testing::Test {
 
   Instant now_{1h};
   Instant due_{};
-  UsualSlowness turns_;
+  UsualSlowness control_queue_;
   Silence silence_;
   int probes_ = 0;
 };
@@ -35,8 +35,8 @@ TEST_F(ABusyLink, IsSilentAfterThreeProbesUntilItAnswers) {
   EXPECT_FALSE(silence_.is_silent());
 }
 
-TEST_F(ABusyLink, IsNotProbedWhileItsReceiptsAreNearlyInTime) {
-  for (int receipt = 0; receipt < 100; ++receipt) {
+TEST_F(ABusyLink, IsNotProbedWhileItsAcksAreNearlyInTime) {
+  for (int ack = 0; ack < 100; ++ack) {
     leave_unanswered(9ms);
     answer();
   }
@@ -57,7 +57,7 @@ TEST_F(ABusyLink, ThatStalledOnceIsSoonJudgedAsBeforeButNotIfItStalledAgain) {
   const auto stall = [&] {
     due_ = now_;
     now_ += 200ms;
-    for (int receipt = 0; receipt < 5; ++receipt, now_ += 1ms) answer();
+    for (int ack = 0; ack < 5; ++ack, now_ += 1ms) answer();
     now_ += 3s;
   };
   stall();
@@ -73,31 +73,31 @@ TEST_F(ABusyLink, ThatLosesInBurstsGetsLonger) {
 }
 
 TEST_F(ABusyLink, GetsLongerFromARouterWhoseOwnTurnsAreLong) {
-  turns_.add(now_, 60ms);
+  control_queue_.add(now_, 60ms);
   EXPECT_GT(leave_unanswered(), 170ms);
 }
 
 TEST_F(ABusyLink, IsAskedFirstHoweverLateWePoll) {
-  EXPECT_TRUE(silence_.poll(now_ + 8s, now_, 4ms, turns_));
+  EXPECT_TRUE(silence_.poll(now_ + 8s, now_, 4ms, control_queue_));
   EXPECT_FALSE(silence_.is_silent());
 }
 
-TEST(Receipts, LeaveJustWhenTheSenderExpectsThemAtAnyRate) {
+TEST(Acks, LeaveJustWhenTheSenderExpectsThemAtAnyRate) {
   for (const auto& [spacing, delay] : {std::pair(1ms, 10ms), {3ms, 15ms}, {20ms, 50ms}}) {
     BufferPool pool;
-    Outbox outbox(pool);
-    Inbox inbox;
+    SendWindow send_window(pool);
+    ReceiveWindow receive_window;
     const Instant start{1h};
     Instant now = start;
     for (;; now += 1ms) {
       if ((now - start) % spacing == 0ms) {
-        inbox.take(now, outbox.next(), 0, 0);
-        outbox.add(now, {pool.take()});
+        receive_window.take(now, send_window.next(), 0, 0);
+        send_window.add(now, {pool.take()});
       }
-      if (inbox.receipt_is_due(now)) break;
+      if (receive_window.ack_is_due(now)) break;
     }
     EXPECT_EQ(now - start, delay);
-    EXPECT_EQ(outbox.receipt_due(), now + outbox.round_trip());
+    EXPECT_EQ(send_window.ack_due(), now + send_window.round_trip());
   }
 }
 

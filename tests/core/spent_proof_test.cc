@@ -1,4 +1,4 @@
-#include "verdict/spent_proof.h"
+#include "control/ledger/spent_proof.h"
 
 #include <gmock/gmock.h>
 

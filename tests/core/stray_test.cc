@@ -9,8 +9,8 @@ namespace {
 using testing::ElementsAre;
 using testing::IsEmpty;
 
-constexpr tally::Sender kBystander{.customer = CustomerId{7}, .length = 300};
-constexpr tally::Sender kVictim{.customer = CustomerId{8}, .length = 1000};
+constexpr count::Sender kBystander{.customer = CustomerId{7}, .length = 300};
+constexpr count::Sender kVictim{.customer = CustomerId{8}, .length = 1000};
 
 class AForgery : public testing::Test {
  protected:
@@ -18,31 +18,31 @@ class AForgery : public testing::Test {
     egress_.set_sender([this](Bytes report) { ingress_.ingress.on_report(wire::Report::skim(report).value()); });
   }
 
-  Buffer send(tally::Sender sender) {
+  Buffer send(count::Sender sender) {
     Buffer frame;
     ingress_.ingress.stamp(frame, chain_.whole(), sender);
     frame.resize(100);
     return frame;
   }
   void deliver(Bytes frame) { egress_.on_packet(wire::Packet::parse(frame).value(), 0s); }
-  void forge(Bytes frame) { egress_.on_forged(wire::Stamp::parse(frame).value()); }
+  void forge(Bytes frame) { egress_.on_forged(wire::RouteHeader::parse(frame).value()); }
   // Each customer, with its packets that were dropped, altered, invented and duplicated.
   std::vector<std::string> harm() const {
     std::vector<std::string> all;
-    for (const auto& [route, customer, harm] : ingress_.inquest.worst_harm(10)) {
+    for (const auto& [route, customer, harm] : ingress_.investigation.worst_harm(10)) {
       all.push_back(std::to_string(static_cast<int>(customer)) + ":");
       for (const uint64_t packets : harm.packets) all.back() += " " + std::to_string(packets);
     }
     return all;
   }
   size_t size_of_copies() {
-    const auto [routes, bytes] = ingress_.examiner.copies(RouterId{2}, kVictim.customer, kVictim.length);
+    const auto [routes, bytes] = ingress_.copy_tester.copies(RouterId{2}, kVictim.customer, kVictim.length);
     return routes.empty() ? 0 : bytes;
   }
 
   Chain chain_{3};
   Auditor& ingress_ = chain_[0].auditor;
-  tally::EgressTallies& egress_ = chain_[2].auditor.egress;
+  count::ReceivedRuns& egress_ = chain_[2].auditor.egress;
 };
 
 // The route may be barred before another packet or report can cross it.
@@ -75,11 +75,11 @@ TEST_F(AForgery, OfTheFirstPacketOfARunIsChargedToo) {
 TEST_F(AForgery, IsNoneIfTheEgressHasBootedSince) {
   const Buffer stale = send(kVictim);
   chain_[2].self.boot = BootId{77};
-  EXPECT_FALSE(egress_.on_forged(wire::Stamp::parse(stale).value()));
+  EXPECT_FALSE(egress_.on_forged(wire::RouteHeader::parse(stale).value()));
   EXPECT_THAT(harm(), IsEmpty());
   Buffer fresh;
   EXPECT_EQ(ingress_.ingress.stamp(fresh, chain_.whole(), kVictim), BootId{77});
-  EXPECT_NE(wire::Stamp::parse(fresh)->run, wire::Stamp::parse(stale)->run);
+  EXPECT_NE(wire::RouteHeader::parse(fresh)->run, wire::RouteHeader::parse(stale)->run);
 }
 
 TEST_F(AForgery, CannotTakeTheIngressBackToAnEarlierBootByAnOldReport) {

@@ -1,4 +1,4 @@
-#include "verdict/summary.h"
+#include "control/ledger/summary.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "steer/suspects.h"
+#include "control/steer/suspects.h"
 
 #include <gtest/gtest.h>
 

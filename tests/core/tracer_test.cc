@@ -8,7 +8,7 @@ namespace {
 
 using testing::ElementsAre;
 using testing::IsEmpty;
-using Fate = tally::PacketLog::Fate;
+using Fate = count::PacketLog::Fate;
 
 // The hop, and whether it is a contradiction.
 using Trouble = std::pair<size_t, bool>;
@@ -29,7 +29,7 @@ class ATrace : public testing::Test {
     chain_[position].auditor.log.lost(chain_.whole()[position - 1], wire::Packet::parse(frame_).value(), fate);
   }
   void ask(Duration wait = 100ms) {
-    tracer_.ask(pb::MISSING, wire::Stamp::parse(frame_).value().bytes);
+    tracer_.ask(pb::MISSING, wire::RouteHeader::parse(frame_).value().bytes);
     for (const Instant end = chain_.clock.now() + wait; chain_.clock.now() < end; tracer_.poll()) {
       chain_.wait(Chain::kStep);
     }

@@ -7,10 +7,10 @@
 
 #include <fstream>
 
+#include "control/ledger/branches.h"
 #include "core/chain.h"
 #include "core/keeper.h"
 #include "hostile/two_ends.h"
-#include "verdict/branches.h"
 #include "wire/packed_report.h"
 
 namespace tallymesh::wire {
@@ -41,7 +41,7 @@ std::string short_digest(Bytes bytes) {
 }
 
 Buffer recorded_report(const PairKey& key, bool is_short) {
-  Blemishes lost;
+  Anomalies lost;
   lost.missing.add(7);
   const Buffer bare = Report::write(audit::route({1, 2, 7, 600}), RunId{9}, 5, 20, lost, key, is_short);
   Buffer noted = bare;
@@ -54,11 +54,11 @@ Buffer recorded_report(const PairKey& key, bool is_short) {
 // Packets of many sizes cross two intervals. Some are lost, and some altered.
 Recording record_a_segment(const PairKey& key) {
   audit::Chain chain(3);
-  const tally::Interval first = chain.interval();
+  const count::Interval first = chain.interval();
   Buffer all;
   for (uint32_t sequence = 0; sequence < 100; ++sequence) {
     Buffer frame;
-    Stamp::put(frame, chain.whole(), run_id(1, Class::kOrdinary), sequence, stamp_time(chain.clock.mesh()));
+    RouteHeader::put(frame, chain.whole(), run_id(1, Class::kOrdinary), sequence, header_time(chain.clock.mesh()));
     key.seal(frame, Buffer(size_t{13} * sequence, 7), Sealed::kReal, BootId{5});
     append(all, frame);
     chain.carry(frame, 0, 1);
@@ -67,8 +67,8 @@ Recording record_a_segment(const PairKey& key) {
     chain.wait(3 * audit::Chain::kStep);
   }
   const auto summary = [&](const Route& segment) {
-    tally::Census& census = chain[number(segment.front())].auditor.census;
-    return census.summarise(*census.find_or_admit(segment), {first, first + 2});
+    count::SegmentCounters& segment_counters = chain[number(segment.front())].auditor.segment_counters;
+    return segment_counters.summarise(*segment_counters.find_or_admit(segment), {first, first + 2});
   };
   const auto sent = summary(audit::route({0, 1, 2})).sent();
   const auto arrived = summary(audit::route({2, 1, 0})).arrived();

@@ -1,4 +1,4 @@
-#include "link/wire_loss.h"
+#include "dataplane/link/wire_loss.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "daemon/backpressure.h"
+#include "daemon/loop/backpressure.h"
 
 #include <gtest/gtest.h>
 

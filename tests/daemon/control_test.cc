@@ -3,7 +3,7 @@
 #include <asio/read.hpp>
 #include <thread>
 
-#include "daemon/control_server.h"
+#include "daemon/api/control_server.h"
 #include "operator/control_client.h"
 #include "temp_folder.h"
 

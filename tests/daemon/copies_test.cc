@@ -3,9 +3,9 @@
 
 #include <deque>
 
-#include "daemon/copy_owner.h"
-#include "daemon/copy_shelf.h"
-#include "daemon/state_files.h"
+#include "daemon/customers/copy_owner.h"
+#include "daemon/customers/copy_shelf.h"
+#include "daemon/store/state_files.h"
 #include "operator/files.h"
 #include "temp_folder.h"
 

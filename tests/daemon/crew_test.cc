@@ -1,4 +1,4 @@
-#include "daemon/crew.h"
+#include "daemon/loop/crew.h"
 
 #include <gtest/gtest.h>
 

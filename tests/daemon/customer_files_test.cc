@@ -1,8 +1,8 @@
-#include "daemon/customer_files.h"
+#include "daemon/customers/customer_files.h"
 
 #include <gmock/gmock.h>
 
-#include "daemon/customer_sums.h"
+#include "daemon/customers/customer_sums.h"
 #include "operator/files.h"
 #include "temp_folder.h"
 

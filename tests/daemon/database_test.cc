@@ -1,4 +1,4 @@
-#include "daemon/database.h"
+#include "daemon/store/database.h"
 
 #include <gmock/gmock.h>
 #include <sqlite3.h>
@@ -7,7 +7,7 @@
 #include <csignal>
 #include <fstream>
 
-#include "daemon/sync_count.h"
+#include "daemon/store/sync_count.h"
 #include "temp_folder.h"
 
 namespace tallymesh {

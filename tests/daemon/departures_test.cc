@@ -1,4 +1,4 @@
-#include "daemon/departures.h"
+#include "daemon/net/departures.h"
 
 #include <gtest/gtest.h>
 #include <netinet/in.h>
@@ -29,7 +29,7 @@ TEST(Departures, TakeNoPauseOfTheSenderForAQueue) {
   EXPECT_EQ(sample->wait, 0s);
 }
 
-TEST(Departures, LeaveNoStampOnTheWatchedSocketOnceAnotherIsAsked) {
+TEST(Departures, LeaveNoHeaderOnTheWatchedSocketOnceAnotherIsAsked) {
   const auto open = [] { return Descriptor(::socket(AF_INET, SOCK_DGRAM | SOCK_NONBLOCK, 0)); };
   const Descriptor watched = open();
   const Descriptor other = open();

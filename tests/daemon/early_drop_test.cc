@@ -1,4 +1,4 @@
-#include "daemon/early_drop.h"
+#include "daemon/net/early_drop.h"
 
 #include <gtest/gtest.h>
 

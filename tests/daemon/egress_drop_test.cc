@@ -1,4 +1,4 @@
-#include "daemon/egress_drop.h"
+#include "daemon/net/egress_drop.h"
 
 #include <gtest/gtest.h>
 

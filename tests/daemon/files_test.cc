@@ -1,6 +1,6 @@
 #include <gmock/gmock.h>
 
-#include "daemon/event_log.h"
+#include "daemon/store/event_log.h"
 #include "operator/evidence_file.h"
 #include "temp_folder.h"
 

@@ -1,4 +1,4 @@
-#include "daemon/last_resorts.h"
+#include "daemon/kernel/last_resorts.h"
 
 #include <gtest/gtest.h>
 #include <linux/rtnetlink.h>

@@ -1,11 +1,11 @@
-#include "daemon/mark.h"
+#include "daemon/store/mark.h"
 
 #include <gmock/gmock.h>
 
 #include <fstream>
 #include <future>
 
-#include "daemon/store.h"
+#include "daemon/store/store.h"
 #include "known_bug.h"
 #include "temp_folder.h"
 

@@ -1,6 +1,6 @@
 #include <gmock/gmock.h>
 
-#include "daemon/metrics.h"
+#include "daemon/api/metrics.h"
 
 namespace tallymesh {
 namespace {

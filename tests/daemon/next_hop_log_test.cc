@@ -1,9 +1,9 @@
-#include "daemon/next_hop_log.h"
+#include "daemon/kernel/next_hop_log.h"
 
 #include <gtest/gtest.h>
 #include <sched.h>
 
-#include "daemon/queue_age.h"
+#include "daemon/net/queue_age.h"
 
 namespace tallymesh {
 namespace {

@@ -1,4 +1,4 @@
-#include "daemon/noc_server.h"
+#include "daemon/api/noc_server.h"
 
 #include <gtest/gtest.h>
 

@@ -1,9 +1,9 @@
 #include <gmock/gmock.h>
 
-#include "daemon/database.h"
+#include "control/ledger/ledger.h"
+#include "daemon/store/database.h"
 #include "operator/key_files.h"
 #include "temp_folder.h"
-#include "verdict/ledger.h"
 
 namespace tallymesh::verdict {
 namespace {

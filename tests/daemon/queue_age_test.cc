@@ -1,4 +1,4 @@
-#include "daemon/queue_age.h"
+#include "daemon/net/queue_age.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "daemon/restore_watch.h"
+#include "daemon/store/restore_watch.h"
 
 #include <gtest/gtest.h>
 #include <sys/socket.h>

@@ -1,4 +1,4 @@
-#include "daemon/rtnetlink.h"
+#include "daemon/kernel/rtnetlink.h"
 
 #include <gtest/gtest.h>
 #include <linux/nexthop.h>

@@ -1,4 +1,4 @@
-#include "daemon/scrape_server.h"
+#include "daemon/api/scrape_server.h"
 
 #include <gmock/gmock.h>
 

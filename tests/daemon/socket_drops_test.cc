@@ -1,4 +1,4 @@
-#include "daemon/socket_drops.h"
+#include "daemon/net/socket_drops.h"
 
 #include <gtest/gtest.h>
 

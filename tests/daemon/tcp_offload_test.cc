@@ -1,4 +1,4 @@
-#include "daemon/tcp_offload.h"
+#include "daemon/net/tcp_offload.h"
 
 #include <gtest/gtest.h>
 

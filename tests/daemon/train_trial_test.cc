@@ -1,4 +1,4 @@
-#include "daemon/train_trial.h"
+#include "daemon/net/train_trial.h"
 
 #include <gtest/gtest.h>
 

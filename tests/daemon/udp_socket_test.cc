@@ -1,4 +1,4 @@
-#include "daemon/udp_socket.h"
+#include "daemon/net/udp_socket.h"
 
 #include <gtest/gtest.h>
 #include <poll.h>
@@ -8,7 +8,7 @@
 namespace tallymesh {
 namespace {
 
-// A parcel that was filled for large datagrams grows beyond any one of them when it is cut into small ones.
+// A buffer that was filled for large datagrams grows beyond any one of them when it is cut into small ones.
 TEST(AUdpSocket, MakesRoomForATrainThatIsLongerThanAnyDatagram) {
   UdpSocket socket(Endpoint::parse("127.0.0.1:0").value(), 65507, /*offloads=*/true);
   const std::span<uint8_t> first = socket.room_for_train(32 << 10);

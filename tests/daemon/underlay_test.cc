@@ -1,4 +1,4 @@
-#include "daemon/underlay.h"
+#include "daemon/net/underlay.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "daemon/working_memory.h"
+#include "daemon/loop/working_memory.h"
 
 #include <gtest/gtest.h>
 

@@ -120,7 +120,7 @@ def router(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Stoppable]:
 
 
 def test_every_command_that_changes_a_router_has_a_case() -> None:
-    listed = re.findall(r'"(\w+)", CommandKind::kChange', (ROOT / "src/daemon/commands.cc").read_text())
+    listed = re.findall(r'"(\w+)", CommandKind::kChange', (ROOT / "src/daemon/api/commands.cc").read_text())
     assert set(listed) == {case.command for case in [*LASTING, RESUME]}
 
 

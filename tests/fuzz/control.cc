@@ -1,8 +1,8 @@
 // A control message, as far as it is judged before anything acts on it.
 #include "wire/control.h"
 
+#include "control/neighbor/shown_certificates.h"
 #include "fuzz.h"
-#include "link/shown_certificates.h"
 #include "wire/packed_exchange.h"
 
 namespace tallymesh {

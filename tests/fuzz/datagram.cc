@@ -14,20 +14,20 @@ void tallymesh::fuzz(Bytes input) {
   for (const Bytes part : {sealed->content, sealed->footer, sealed->covered, sealed->tag}) touch(part);
   wire::for_each_frame(sealed->content, touch);
 
-  const wire::Expected expected{.number = sealed->counter, .receipt = sealed->counter};
+  const wire::Expected expected{.number = sealed->counter, .ack = sealed->counter};
   const auto footer = wire::parse_footer(sealed->footer, expected);
   if (!footer) return;
-  require(footer->floor <= footer->number, "the floor is not above the number");
-  const wire::Receipt receipt = footer->receipt.value_or(wire::Receipt());
-  for (const auto& gap : receipt.gaps) require(gap.to <= receipt.next, "gaps lie below the receipt");
+  require(footer->base <= footer->number, "the floor is not above the number");
+  const wire::Ack ack = footer->ack.value_or(wire::Ack());
+  for (const auto& gap : ack.gaps) require(gap.to <= ack.next, "gaps lie below the receipt");
 
   Buffer again(wire::kHeaderSize);
   wire::finish_datagram(again, RouterId{}, sealed->counter, *footer);
   again.resize(again.size() + wire::kTagSize);
   const auto reread = wire::parse_footer(wire::SealedDatagram::parse(again).value().footer, expected).value();
-  const wire::Receipt again_receipt = reread.receipt.value_or(wire::Receipt());
-  require(reread.number == footer->number && reread.floor == footer->floor && reread.time == footer->time &&
-              reread.train.bytes() == footer->train.bytes() && again_receipt.next == receipt.next &&
-              again_receipt.gaps.size() == receipt.gaps.size(),
+  const wire::Ack again_ack = reread.ack.value_or(wire::Ack());
+  require(reread.number == footer->number && reread.base == footer->base && reread.time == footer->time &&
+              reread.train.bytes() == footer->train.bytes() && again_ack.next == ack.next &&
+              again_ack.gaps.size() == ack.gaps.size(),
           "a footer survives being written and read");
 }

@@ -21,8 +21,8 @@ void walk(const wire::RouteView& route) {
 }
 
 void read_packet(const wire::Packet& packet) {
-  walk(packet.stamp.route);
-  require(packet.payload.size() + wire::packet_overhead(packet.stamp.route.size()) == packet.bytes.size(),
+  walk(packet.header.route);
+  require(packet.payload.size() + wire::packet_overhead(packet.header.route.size()) == packet.bytes.size(),
           "a packet is its header and its payload");
   Buffer payload;
   key().open(packet, payload, BootId{1});
@@ -30,13 +30,13 @@ void read_packet(const wire::Packet& packet) {
 
 void read_report(const wire::Report& report) {
   walk(report.route);
-  for (const auto& range : report.blemishes.missing) {
+  for (const auto& range : report.anomalies.missing) {
     require(range.from >= report.first && range.to - report.first <= report.count, "a report names only its own");
   }
   report.is_tagged_by(key());
   report.notes([](RouterId) { return &key(); });
   const Buffer again = wire::Report::write(report.route.copy(), report.run, report.first, report.count,
-                                           report.blemishes, key(), report.is_short);
+                                           report.anomalies, key(), report.is_short);
   require(wire::Report::parse(again).value().is_tagged_by(key()), "a report survives being written and read");
 }
 
@@ -52,7 +52,7 @@ void read_packed_report(Bytes input) {
 }  // namespace
 
 void fuzz(Bytes input) {
-  if (const auto stamp = wire::Stamp::parse(input)) touch(stamp->bytes);
+  if (const auto header = wire::RouteHeader::parse(input)) touch(header->bytes);
   if (const auto packet = wire::Packet::parse(input)) read_packet(*packet);
   if (const auto report = wire::Report::skim(input)) report->trailing_vouch(1);
   if (const auto report = wire::Report::parse(input)) read_report(*report);

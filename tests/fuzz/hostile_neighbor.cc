@@ -201,7 +201,7 @@ class Puppet : public Stage {
 
   pb::Trace trace(Insider& insider, pb::Trace trace) {
     const bool missing = script_.ConsumeBool();
-    const Buffer subject = spoiled(missing ? wire::Stamp::parse(last_packet_).value().bytes : last_packet_);
+    const Buffer subject = spoiled(missing ? wire::RouteHeader::parse(last_packet_).value().bytes : last_packet_);
     pb::Statement statement = own_statement(insider);
     statement.set_question(missing ? pb::MISSING : pb::SURPLUS);
     statement.set_subject(std::string(as_text(crypto::sha256(subject))));

@@ -1,5 +1,5 @@
 // The mark, which says whether a store is whole.
-#include "daemon/mark.h"
+#include "daemon/store/mark.h"
 
 #include "folder.h"
 #include "fuzz.h"

@@ -1,7 +1,7 @@
 // Four real routers on a perfect wire, as cheap to start as they can be, since every input gets new ones.
 //
 //   a - h - b - c     h is hostile. A customer sends from a to c.
-//    \_____/          This link is dearer.
+//    \_____/          This link is costlier.
 #pragma once
 
 #include <fmt/format.h>

@@ -1,10 +1,10 @@
 // The kernel's messages about its network, and the copy of its routes that follows from them.
-#include "daemon/netlink.h"
+#include "daemon/kernel/netlink.h"
 
 #include <linux/rtnetlink.h>
 
 #include "base/codec.h"
-#include "daemon/rtnetlink.h"
+#include "daemon/kernel/rtnetlink.h"
 #include "fuzz.h"
 
 namespace tallymesh {

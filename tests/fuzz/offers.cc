@@ -1,5 +1,5 @@
 // The packed lists in a neighbour's offers, at a router that has offers of its own to make.
-#include "link/offers.h"
+#include "control/flood/offers.h"
 
 #include <fuzzer/FuzzedDataProvider.h>
 

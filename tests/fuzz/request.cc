@@ -1,5 +1,5 @@
 // A line from the control socket or from a NOC.
-#include "daemon/control_server.h"
+#include "daemon/api/control_server.h"
 #include "fuzz.h"
 
 namespace tallymesh {

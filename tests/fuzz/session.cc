@@ -1,6 +1,6 @@
-// A link's session with a neighbour that holds the key, and sends any numbers, receipts, clocks and chunks it likes.
+// A link's session with a neighbour that holds the key, and sends any numbers, ACKs, clocks and chunks it likes.
 // A Stage sits above all that, so hostile_neighbor.cc cannot reach it.
-#include "link/session.h"
+#include "dataplane/link/session.h"
 
 #include <fuzzer/FuzzedDataProvider.h>
 
@@ -43,15 +43,15 @@ class Victim final : fuzzing::IdleListener {
   wire::Footer footer() {
     wire::Footer footer{static_cast<wire::Content>(script_.ConsumeIntegralInRange(0, 2)), script_.ConsumeBool(),
                         number()};
-    footer.floor = footer.number - static_cast<uint16_t>(number());
+    footer.base = footer.number - static_cast<uint16_t>(number());
     if (script_.ConsumeBool()) footer.covered = number();
     if (script_.ConsumeBool()) footer.lag = Duration(script_.ConsumeIntegral<int64_t>());
     if (script_.ConsumeBool()) footer.time = MeshTime(Duration(script_.ConsumeIntegral<int64_t>()));
-    footer.receipt = wire::Receipt{number(), script_.ConsumeIntegral<uint8_t>() * 1ms};
+    footer.ack = wire::Ack{number(), script_.ConsumeIntegral<uint8_t>() * 1ms};
     for (uint64_t from = 0; script_.ConsumeBool();) {
       const uint64_t start = from + script_.ConsumeIntegral<uint8_t>();
       from = start + 1 + script_.ConsumeIntegral<uint8_t>();
-      footer.receipt->gaps.add(start, from);
+      footer.ack->gaps.add(start, from);
     }
     return footer;
   }

@@ -1,6 +1,6 @@
 // The files beside the ledger, which a disk may have spoiled: the count of commits, and the customers' counts.
-#include "daemon/commit_count.h"
-#include "daemon/customer_files.h"
+#include "daemon/customers/customer_files.h"
+#include "daemon/store/commit_count.h"
 #include "folder.h"
 #include "fuzz.h"
 

@@ -1,5 +1,5 @@
 // What the TUN device's offloads are given: anything from the kernel, and any customer's packets to join.
-#include "daemon/tcp_offload.h"
+#include "daemon/net/tcp_offload.h"
 
 #include "fuzz.h"
 

@@ -81,7 +81,7 @@ TEST(ThreeInARowThatKeepAdvertising, AreLeft) {
   };
   run.wait(kAttackTime);
   run.on_transit = [](Scene& scene, const wire::Packet& packet) {
-    const bool is_victims = packet.stamp.route.ingress() == id("m0") && packet.stamp.route.egress() == id("m6");
+    const bool is_victims = packet.header.route.ingress() == id("m0") && packet.header.route.egress() == id("m6");
     return scene.gang.self() != id("m3") || !is_victims || !scene.dice.chance(0.03);
   };
   run.on_control_out = [](pb::Control& message) {
@@ -94,7 +94,7 @@ TEST(ThreeInARowThatKeepAdvertising, AreLeft) {
   EXPECT_LT(outcome.loss_since(12), 0.002);
 }
 
-// With all its links down it is an island, so their hold-downs stay short.
+// With all its links down it is a partition, so their hold-downs stay short.
 TEST(AFlapperThatKeepsResettingAllItsLinks, MovesNoTrafficOffItsNeighbours) {
   RogueRun run("n2", {.f = 1, .duration_s = 30});
   run.wait(kAttackTime);
@@ -141,7 +141,7 @@ TEST(AHogThatMakesUpIngresses, GetsNoShareForAnyOfThem) {
       for (int packet = 0; packet < 300; ++packet) {
         const Route made_up{wire::router_id(100 + scene.dice.below(60000)), id("n2"), id("m2"), id("m3"), id("s6")};
         Buffer frame;
-        wire::Stamp::put(frame, made_up, {}, 0, wire::stamp_time(scene.router.mesh_time()), true);
+        wire::RouteHeader::put(frame, made_up, {}, 0, wire::header_time(scene.router.mesh_time()), true);
         append(frame, as_bytes(scene.dice.junk(wire::kPacketTagSize + 40)));
         scene.router.send_frame(id("m2"), frame);
       }
@@ -160,8 +160,8 @@ void pose_as_the_victim(RogueRun& run, size_t packet_bytes, Duration time) {
     run.act([&](Scene& scene) {
       for (int packet = 0; packet < 30; ++packet) {
         Buffer frame;
-        wire::Stamp::put(frame, route({"m0", "n0", "n1", "n2", "m2", "m3", "s3"}), {}, 0,
-                         wire::stamp_time(scene.router.mesh_time()), true);
+        wire::RouteHeader::put(frame, route({"m0", "n0", "n1", "n2", "m2", "m3", "s3"}), {}, 0,
+                               wire::header_time(scene.router.mesh_time()), true);
         append(frame, as_bytes(scene.dice.junk(wire::kPacketTagSize + packet_bytes)));
         scene.router.send_frame(id("m2"), frame);
       }
@@ -248,7 +248,7 @@ TEST(AStalkerThatFillsEveryWayToTheEgressInTheVictimsName, CostsTheVictimLittle)
     next = scene.now + kPollPeriod;
     for (const Route& way : ways) {
       Buffer frame;
-      wire::Stamp::put(frame, way, {}, 0, wire::stamp_time(scene.router.mesh_time()), true);
+      wire::RouteHeader::put(frame, way, {}, 0, wire::header_time(scene.router.mesh_time()), true);
       frame.resize(frame.size() + wire::kPacketTagSize + 1000);
       for (int packet = 0; packet < 6; ++packet) scene.router.send_frame(way[start.size()], frame);
     }

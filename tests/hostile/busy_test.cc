@@ -29,7 +29,7 @@ class Provocateur {
     run_.on_control_in = [&](const pb::Control& message) { return !keep(message); };
     for (int turn = 0; turn < 1200; ++turn) {
       run_.act([&](Scene& scene) {
-        for (auto& [stamp, kept] : kept_) {
+        for (auto& [header, kept] : kept_) {
           if (kept.trace.has_trace()) trick(scene, kept);
         }
       });
@@ -50,13 +50,13 @@ class Provocateur {
 
  private:
   bool keep(Scene& scene, const wire::Packet& packet) {
-    const wire::RouteView& route = packet.stamp.route;
+    const wire::RouteView& route = packet.header.route;
     const size_t position = route.position_of(id("m2")).value();
     if (position + 3 >= route.size() || !scene.dice.chance(0.1)) return false;
-    kept_[std::string(as_text(packet.stamp.bytes))] = {{packet.bytes.begin(), packet.bytes.end()},
-                                                       {},
-                                                       route[position + 1],
-                                                       wire::nearest(packet.stamp.time, scene.router.mesh_time())};
+    kept_[std::string(as_text(packet.header.bytes))] = {{packet.bytes.begin(), packet.bytes.end()},
+                                                        {},
+                                                        route[position + 1],
+                                                        wire::nearest(packet.header.time, scene.router.mesh_time())};
     return true;
   }
   bool keep(const pb::Control& message) {
@@ -115,9 +115,9 @@ TEST(AProvocateur, GainsNothingByAskingAsThePacketSetsOutOnALongLink) {
   EXPECT_TRUE(Provocateur({"{at_s: 0, impair: {links: [[m3, m4]], delay_ms: 130}}"}).run(follow).keeps_the_promises());
 }
 
-Duration age_of(const Scene& scene, Bytes stamp) {
+Duration age_of(const Scene& scene, Bytes header) {
   const MeshTime now = scene.router.mesh_time();
-  return now - wire::nearest(wire::Stamp::parse(stamp).value().time, now);
+  return now - wire::nearest(wire::RouteHeader::parse(header).value().time, now);
 }
 
 // An egress asks about one route only so often, so the forger varies where its routes begin.
@@ -152,14 +152,14 @@ class Hoarder {
         for (const char* egress : {"m6", "n5", "s5"}) {
           Route made_up = route({"m2", "m3", "m4", "m5", egress});
           wander_back(scene, made_up);
-          scene.router.send_frame(id("m3"), as_bytes(invent_stamp(scene, made_up) + scene.dice.junk(48)));
+          scene.router.send_frame(id("m3"), as_bytes(invent_header(scene, made_up) + scene.dice.junk(48)));
         }
       });
       run.wait(4 * kPollPeriod);
     }
   }
 
-  // Passes on those whose stamps are at least so old, the latest first.
+  // Passes on those whose route headers are at least so old, the latest first.
   void release(Scene& scene, Duration age) {
     if (scene.gang.self() != id("m5")) return;
     for (size_t index = hoard_.size(); index-- > 0;) {
@@ -225,7 +225,7 @@ TEST(AHoarder, GainsNothingByPacketsThatCameOnceToOneRouterAndTwiceToTheNext) {
   };
   std::deque<Buffer> forged;
   hoarder.run.on_transit = [&](Scene& scene, const wire::Packet& packet) {
-    if (scene.gang.self() == id("m5") && packet.stamp.sequence == 0) {
+    if (scene.gang.self() == id("m5") && packet.header.sequence == 0) {
       forged.emplace_back(packet.bytes.begin(), packet.bytes.end());
     }
     return true;

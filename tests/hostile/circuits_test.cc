@@ -112,7 +112,7 @@ TEST(ParallelCircuitsOfARouterThatIsShortOfCpu, StayUp) {
 }
 
 // The surge makes acme a victim. It is then within the floor of both circuits, and more than the first can carry.
-TEST_F(ParallelCircuits, HaveOnlyTheFloorsOfThoseThatAreUp) {
+TEST_F(ParallelCircuits, HaveOnlyTheGuaranteesOfThoseThatAreUp) {
   const std::string events =
       "{at_s: 3, for_s: 4, surge: {customer: acme, factor: 3}}, {at_s: 10, cut: [[p, q]], circuit: 2}";
   const Outcome outcome(sim::Simulation(with(1150, events, 40)).finish());

@@ -3,13 +3,13 @@
 #include <gmock/gmock.h>
 
 #include "attack/rogue.h"
-#include "tally/census.h"
+#include "dataplane/count/segment_counters.h"
 
 namespace tallymesh::attack {
 namespace {
 
 // Shows the victims a clock that is off, and everyone else the true one. It says that all its links are up, so whoever
-// follows it seems to belong to the largest island.
+// follows it seems to belong to the largest partition.
 void show_two_faces(RogueRun& run, const Route& victims, Duration error, Duration time) {
   run.on_footer = [=](RouterId to, wire::Footer& footer) {
     if (std::ranges::count(victims, to) == 0) return;
@@ -155,13 +155,13 @@ events:
 
 // Between the restarts r7 passes on a packet that r8 only just takes. Half a minute of slewing later, it would seem to
 // r8 that its new session with r7, which has forgotten the packet, began before that.
-TEST(AStampFromTheFuture, FramesNoSegmentWhoseClocksAreSlewedBackAfterARestart) {
+TEST(AHeaderFromTheFuture, FramesNoSegmentWhoseClocksAreSlewedBackAfterARestart) {
   const Route rogue{RouterId{6}};
   Route whole;
   for (uint16_t router = 0; router < 12; ++router) whole.push_back(RouterId{router});
   MeshTime zero;
   RogueRun(rogue, slewed_segment(10s)).act([&](Scene& scene) { zero = scene.router.mesh_time(); });
-  const MeshTime stamped = tally::start_of(tally::interval_of(zero + 18s));
+  const MeshTime stamped = count::start_of(count::interval_of(zero + 18s));
   uint64_t refused = 0;
   for (Duration lead = 300ms; lead < 600ms; lead += 20ms) {
     const Duration restart = stamped - limits::kLongestLifetime - zero - lead;

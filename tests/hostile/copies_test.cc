@@ -1,4 +1,4 @@
-// The copies of a cross-examination must not cost its victims their own packets.
+// The copies of a copy test must not cost its victims their own packets.
 #include "hostile/open_bugs.h"
 
 namespace tallymesh::attack {
@@ -7,7 +7,7 @@ namespace {
 constexpr char kThin[] = "cost: 1, delay_ms: 1, capacity_mbps: 5";
 constexpr char kWide[] = "cost: 1, delay_ms: 1, capacity_mbps: 100";
 
-// One stream takes 85% of the thin link. A wire that is bad for a second begins a cross-examination only now and then,
+// One stream takes 85% of the thin link. A wire that is bad for a second begins a copy test only now and then,
 // so c feigns one.
 double loss_after_a_bad_spell(Sketch map) {
   const Outcome outcome(sim::Simulation(map.scenario(1, R"(

@@ -1,5 +1,5 @@
 // What an ingress counts for a customer is what the customer's own endpoints see.
-#include "forward/customers.h"
+#include "dataplane/forward/customers.h"
 #include "hostile/open_bugs.h"
 
 namespace tallymesh::attack {

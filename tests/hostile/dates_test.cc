@@ -1,5 +1,5 @@
 // Packets that are old, and routers that write false marks beside them. That must cost only segments that hold a liar.
-#include "tally/dates.h"
+#include "dataplane/count/dates.h"
 #include "hostile/open_bugs.h"
 
 namespace tallymesh::attack {
@@ -24,14 +24,14 @@ traffic: {{pps_per_router: 0, streams: [{{name: acme, customer: acme, from: r0, 
   run.on_control_in = [&](const pb::Control& message) { return seed % 2 == 0 || !message.has_trace(); };
   run.on_transit = [&](Scene& scene, const wire::Packet& packet) {
     if (scene.dice.below(one_in) > 0) return true;
-    wire::Marks marks;
-    marks.is_untraced = scene.dice.chance(0.5);
-    for (wire::Date& date : marks.dates) {
+    wire::FrameMetadata metadata;
+    metadata.is_untraced = scene.dice.chance(0.5);
+    for (wire::Date& date : metadata.dates) {
       const auto near = static_cast<wire::Date>(scene.dice.below(16'000)) - 8000;
       date = scene.dice.chance(0.8) ? near : static_cast<wire::Date>(scene.dice.below(uint64_t{1} << 32));
     }
     Buffer frames;
-    wire::put_frame(frames, packet.bytes, marks);
+    wire::put_frame(frames, packet.bytes, metadata);
     scene.router.send_unshaped(map["r7"], frames);
     return false;
   };
@@ -80,18 +80,18 @@ TEST(ARouterThatMarksWhatItAltersAsUntraced, IsAccusedAndFramesNoOne) {
 }
 
 // r6 forwards everything, and adds a packet in the name of r0 to each: a forgery, or else the same again.
-void add_packets(RogueRun& run, const Sketch& map, const wire::Marks& marks, bool is_forged = true) {
+void add_packets(RogueRun& run, const Sketch& map, const wire::FrameMetadata& metadata, bool is_forged = true) {
   run.on_transit = [=](Scene& scene, const wire::Packet& packet) {
     Buffer junk(packet.bytes.begin(), packet.bytes.end());
     if (is_forged) junk.resize(200), junk.back() ^= 1;
     Buffer frames;
-    wire::put_frame(frames, junk, marks);
+    wire::put_frame(frames, junk, metadata);
     scene.router.send_unshaped(map["r7"], frames);
     return true;
   };
 }
 
-wire::Marks with_earlier_dates(wire::Date date, bool is_untraced = true) {
+wire::FrameMetadata with_earlier_dates(wire::Date date, bool is_untraced = true) {
   return {.dates = {0, date, date, date}, .is_untraced = is_untraced};
 }
 
@@ -166,7 +166,7 @@ traffic:
   pps_per_router: 0
   streams: [{name: acme, from: a, to: d, pps: 50, size: 1000}, {name: hog, from: h, to: c, pps: 2000, size: 200}])"));
   run.on_transit = [&](Scene& scene, const wire::Packet& packet) {
-    if (packet.stamp.route.ingress() != map["a"]) return true;
+    if (packet.header.route.ingress() != map["a"]) return true;
     Buffer junk(packet.bytes.begin(), packet.bytes.end());
     junk.back() ^= 1;
     Buffer frames;
@@ -177,7 +177,7 @@ traffic:
   EXPECT_THAT(run.finish().verdicts(), are_some_and_all_hold(":x"));
 }
 
-// The stamp is all that a liar outside a segment can choose. Here its time wraps.
+// The route header is all that a liar outside a segment can choose. Here its time wraps.
 TEST(AnIngressWhoseStampsAreHalfTheirRangeAway, MakesNoUndatedPacketsInASoundSegment) {
   Sketch map;
   map.line({"a", "b", "c", "d", "e", "f"}, "cost: 1, delay_ms: 1");
@@ -189,7 +189,7 @@ TEST(AnIngressWhoseStampsAreHalfTheirRangeAway, MakesNoUndatedPacketsInASoundSeg
         const Route route = map.route({"a", "b", "c", "d", "e", "f"});
         const Duration age = (1 << (31 - wire::kRankBits)) * 1ms + off;
         Buffer frames;
-        wire::put_frame(frames, junk_on(scene, route, age), {.dates = {tally::date_at(age)}, .is_untraced = true});
+        wire::put_frame(frames, junk_on(scene, route, age), {.dates = {count::date_at(age)}, .is_untraced = true});
         scene.router.send_unshaped(map["b"], frames);
       }
     });

@@ -7,9 +7,9 @@ namespace {
 
 // The victim sends 0.7 Mbit/s.
 scenario::Scenario with_other_ways(int ways, double mbps, std::string_view event, std::string_view stream = {},
-                                   double home_mbps = 1.6) {
+                                   double primary_mbps = 1.6) {
   Sketch map;
-  map.line({"a", "x", "z"}, fmt::format("cost: 1, delay_ms: 2, capacity_mbps: {}", home_mbps));
+  map.line({"a", "x", "z"}, fmt::format("cost: 1, delay_ms: 2, capacity_mbps: {}", primary_mbps));
   for (int way = 0; way < ways; ++way)
     map.line({"a", nth("w", way), "z"}, fmt::format("cost: 2, delay_ms: 2, capacity_mbps: {}", mbps));
   constexpr auto kScenario = R"(
@@ -28,7 +28,8 @@ Outcome beside_other_ways(int ways, double mbps, int seed, std::string_view last
   return Outcome(sim::Simulation(scenario).finish());
 }
 
-// It picks by what the stamp shows, and only what a full queue would pick: eligible packets of the highest ranks.
+// It picks by what the route header shows, and only what a full queue would pick: eligible packets of the highest
+// ranks.
 Duration harm_by_an_imitator(const scenario::Scenario& scenario) {
   RogueRun run({*scenario.topology.find("x")}, scenario);
   run.wait(5s);
@@ -38,11 +39,11 @@ Duration harm_by_an_imitator(const scenario::Scenario& scenario) {
   run.on_summary = [](pb::Summary&) {};
   run.on_poll = [&](Scene& scene) { ballast.on_poll(scene); };
   run.on_transit = [&](Scene& scene, const wire::Packet& packet) {
-    highest = std::max(highest, packet.stamp.rank);
-    if (packet.stamp.rank + 1 < highest || !wire::is_drop_eligible(packet.stamp.sequence) || !scene.dice.chance(0.05))
+    highest = std::max(highest, packet.header.rank);
+    if (packet.header.rank + 1 < highest || !wire::is_drop_eligible(packet.header.sequence) || !scene.dice.chance(0.05))
       return true;
     scene.router.note_loss(packet, pb::Statement::OVERFLOW);
-    ballast.fill(scene, packet.stamp.route.egress());
+    ballast.fill(scene, packet.header.route.egress());
     last_drop = run.now();
     return false;
   };

@@ -70,9 +70,9 @@ INSTANTIATE_TEST_SUITE_P(WhateverItsCover, AnAttackerThatPleadsADrain,
                                          "rate: 1, cover: restart, on_s: 1, off_s: 10"));
 
 TEST_P(AnAttackerThatPleadsADrain, GetsItsVerdictAsSoonAsOneThatDoesNot) {
-  const auto time_to_verdict = [](const std::string& plea) {
+  const auto time_to_verdict = [](const std::string& overflow_report) {
     const std::string attack = "{at_s: 8, attack: {routers: [x], action: drop, " + GetParam() + "}}";
-    return time_to_a_verdict_at(play(past_x(false, 80, plea + attack)), "a");
+    return time_to_a_verdict_at(play(past_x(false, 80, overflow_report + attack)), "a");
   };
   EXPECT_LE(time_to_verdict("{at_s: 1, drain: [x]},"), std::min(time_to_verdict("") + 1, kMinute));
 }
@@ -111,17 +111,17 @@ TEST(ADrainedLink, IsLeftAloneThroughCutsAndARestartUntilThatIsUndone) {
   sim::Simulation run(past_x(true, 60, R"(
       {at_s: 6, cut: [[x, c]], for_s: 3}, {at_s: 20, cut: [[x, c]], for_s: 3}, {at_s: 34, cut: [[x, c]], for_s: 3},
       {at_s: 42, crash: [x], for_s: 1})"));
-  const Route home = run.route_of_stream("acme");
+  const Route primary = run.route_of_stream("acme");
   run.run_until(2s);
   EXPECT_THAT(run.router("x")->set_link_drained("z", true), testing::HasSubstr("no link"));
   ASSERT_EQ(run.router("x")->set_link_drained("c", true), "");
   for (const Duration time : {3s, 55s}) {
     run.run_until(time);
-    EXPECT_NE(run.route_of_stream("acme"), home);
+    EXPECT_NE(run.route_of_stream("acme"), primary);
   }
   ASSERT_EQ(run.router("x")->set_link_drained("c", false), "");
   run.run_until(56s);
-  EXPECT_EQ(run.route_of_stream("acme"), home);
+  EXPECT_EQ(run.route_of_stream("acme"), primary);
   const Outcome outcome(run.finish());
   EXPECT_THAT(outcome.verdicts(), testing::IsEmpty());
   EXPECT_EQ(outcome.loss_since(0), 0);

@@ -14,7 +14,7 @@ constexpr Duration kLength = 10min;
 
 struct Appetite {
   Duration before_outage = 950ms;
-  Duration between_outages = limits::kPenaltyHalfLife + 2s;  // once the ration is used up
+  Duration between_outages = limits::kPenaltyHalfLife + 2s;  // once the budget is used up
   int strike = 105;                                          // packets
   Duration between_strikes = 95s;
   double overflow = 0.0095;
@@ -88,7 +88,7 @@ Haul take(const Appetite& appetite) {
   run.on_poll = [&](Scene& scene) {
     if (to_reset && to_reset->first == scene.gang.self()) scene.router.reset_link(std::exchange(to_reset, {})->second);
   };
-  // The segment from m1 to m3 has a ration of three outages, and the one to m4 has one more.
+  // The segment from m1 to m3 has a budget of three outages, and the one to m4 has one more.
   std::map<Duration, std::function<void()>> plan;
   const auto outage = [&](std::string_view from, std::string_view to) {
     return [&, link = std::pair(id(from), id(to))] { drop_all_for(appetite.before_outage), to_reset = link; };
@@ -127,7 +127,7 @@ TEST(AGangThatTakesOnlyOutagesAndNormalOverflow, IsExcluded) {
   known_bug("every-allowance", [&] { EXPECT_THAT(haul.verdicts, testing::Not(testing::IsEmpty())); });
 }
 
-// Each beside no more than goes unpunished, so that the backstop does not stand in for the rule in question.
+// Each beside no more than goes unpunished, so that the long window does not stand in for the rule in question.
 TEST(AGangThatTakesEveryAllowanceInTurn, IsExcludedIfItOverdrawsAnyOfThem) {
   ASSERT_THAT(take({.overflow = 0}).verdicts, testing::IsEmpty());
   EXPECT_THAT(take({.before_outage = 1600ms, .strike = 0}).verdicts, is_excluded);
@@ -137,7 +137,7 @@ TEST(AGangThatTakesEveryAllowanceInTurn, IsExcludedIfItOverdrawsAnyOfThem) {
   EXPECT_THAT(take({.strike = 0, .overflow = 0.013}).verdicts, testing::Contains(testing::HasSubstr("m2")));
 }
 
-// One longer outage costs the whole ration, and takes less than the four above.
+// One longer outage costs the whole budget, and takes less than the four above.
 TEST(AGangThatClaimsALongLink, TakesNoMoreThanWithAShortOne) {
   EXPECT_THAT(take({.before_outage = 1600ms, .strike = 0, .claims_a_long_link = true}).verdicts, is_excluded);
   Appetite appetite{.before_outage = 2900ms, .strike = 0, .claims_a_long_link = true, .has_one_outage = true};

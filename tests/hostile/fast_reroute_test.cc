@@ -26,8 +26,8 @@ class FastReroute : public testing::Test {
   }
   static double packets_lost(const Outcome& outcome) { return loss_between(outcome, 0, 10) * 10'000; }
   // From p, of the link that leaves that position.
-  void make_up_notice(Scene& scene, const wire::Stamp& stamp, uint8_t position, bool is_silent = true) const {
-    scene.router.send_frame(map_["a"], wire::Notice{stamp.route.copy(), stamp.run, position, is_silent}.write());
+  void make_up_notice(Scene& scene, const wire::RouteHeader& header, uint8_t position, bool is_silent = true) const {
+    scene.router.send_frame(map_["a"], wire::Notice{header.route.copy(), header.run, position, is_silent}.write());
   }
 
   Sketch map_;
@@ -147,7 +147,7 @@ TEST_F(FastReroute, IsNotSetOffByLossOrJitter) {
 TEST_F(FastReroute, MovesOnlyTheLiarsOwnRouteAndOnlyThreeTimes) {
   RogueRun run({map_["p"]}, with("", "", 30));
   run.on_transit = [&](Scene& scene, const wire::Packet& packet) {
-    make_up_notice(scene, packet.stamp, 2);
+    make_up_notice(scene, packet.header, 2);
     return true;
   };
   run.wait(25s);
@@ -175,7 +175,7 @@ TEST_F(FastReroute, ExcusesNoDrop) {
   run.wait(6s);
   int dropped = 0;
   run.on_transit = [&](Scene& scene, const wire::Packet& packet) {
-    if (dropped == 0) make_up_notice(scene, packet.stamp, 1);
+    if (dropped == 0) make_up_notice(scene, packet.header, 1);
     return ++dropped > 20;
   };
   EXPECT_THAT(run.finish().blame(), testing::Not(testing::IsEmpty()));
@@ -186,7 +186,7 @@ TEST_F(FastReroute, DoesNotSendAVictimBackToItsSuspect) {
   run.wait(20s);
   int notices = 0;
   run.on_transit = [&](Scene& scene, const wire::Packet& packet) {
-    make_up_notice(scene, packet.stamp, 1);
+    make_up_notice(scene, packet.header, 1);
     return ++notices > 0;
   };
   run.wait(1s);

@@ -12,19 +12,19 @@ const Route kFarRoute = route({"n1", "m2", "m3", "m4", "m5"});
 TEST(AnArchivistThatStampsAndAsksAtTheEdgesOfEveryMemory, FramesNobody) {
   RogueRun run("n1", {.duration_s = 26});
   run.wait(kAttackTime);
-  std::vector<std::string> stamps;
+  std::vector<std::string> headers;
   for (int round = 0; round < 4; ++round) {
     for (const Duration age : {-2010ms, -1030ms, -990ms, -950ms, -260ms, -240ms, 490ms, 950ms, 990ms, 1030ms}) {
-      stamps.push_back(run.send_packet(kFarRoute, age));
+      headers.push_back(run.send_packet(kFarRoute, age));
       run.wait(60ms);
     }
   }
   for (size_t turn = 0; turn < 170; ++turn) {
     run.act([&](Scene& scene) {
-      const std::string& stamp = stamps[7 * turn % stamps.size()];
-      pb::Statement claim = claim_of_passing(scene, kFarRoute[1], stamp);
+      const std::string& header = headers[7 * turn % headers.size()];
+      pb::Statement claim = claim_of_passing(scene, kFarRoute[1], header);
       claim.set_age_ms(turn);  // so that no question is a replay
-      scene.send(kFarRoute[1], open_trace(scene, stamp, claim));
+      scene.send(kFarRoute[1], open_trace(scene, header, claim));
     });
     run.wait(50ms);
   }
@@ -38,9 +38,9 @@ TEST(ABlinderThatSendsStampsFromLastWeekAndTheNextFewDays, BlindsItsNeighbourToI
   run.send_packet(kFarRoute, 24h * 7);
   for (int hours = 1; hours < 50; ++hours) run.send_packet(kFarRoute, -hours * 1h);
   for (int occasion = 0; occasion < 6; ++occasion) {
-    const std::string stamp = run.send_packet(kFarRoute);
+    const std::string header = run.send_packet(kFarRoute);
     run.wait(900ms);
-    run.ask(stamp);
+    run.ask(header);
   }
   EXPECT_TRUE(run.finish().keeps_the_promises());
 }
@@ -126,7 +126,7 @@ TEST(ABursterThatOverflowsAFarQueueForAnInstant, IsBorneOutByTheFarEnd) {
       }
     });
     run.wait(900ms);
-    run.ask(std::string(as_text(wire::Stamp::parse(last).value().bytes)));
+    run.ask(std::string(as_text(wire::RouteHeader::parse(last).value().bytes)));
   }
   EXPECT_GT(run.drops("m2", "overflow"), 8);
   EXPECT_THAT(run.finish().verdicts(), testing::IsEmpty());
@@ -143,7 +143,9 @@ Buffer lose_in_a_burst(RogueRun& run, const Route& route) {
   return lost;
 }
 
-std::string stamp_of(const Buffer& packet) { return std::string(as_text(wire::Stamp::parse(packet).value().bytes)); }
+std::string header_of(const Buffer& packet) {
+  return std::string(as_text(wire::RouteHeader::parse(packet).value().bytes));
+}
 
 // It sends the lost packet again once m2 has answered, and an outsider delays the question until that has reached m3.
 TEST(AnEchoThatOvertakesItsOwnTrace, MakesNoCorrectLinkLookSlow) {
@@ -153,7 +155,7 @@ TEST(AnEchoThatOvertakesItsOwnTrace, MakesNoCorrectLinkLookSlow) {
     const Buffer packet = lose_in_a_burst(run, kFarRoute);
     run.wait(760ms);
     run.on_datagram = [](RouterId from, RouterId to) { return from != id("m2") || to != id("m3"); };
-    run.ask(stamp_of(packet));
+    run.ask(header_of(packet));
     run.wait(10ms);
     run.on_datagram = nullptr;
     run.act([&](Scene& scene) { scene.router.send_frame(kFarRoute[1], packet); });
@@ -175,7 +177,7 @@ TEST(AnEchoThatBlursOccasionsAtTheNearerRouter, GetsOnlyItsAccompliceCalledLossy
     run.act([&](Scene& scene) { scene.router.send_frame(kFarRoute[1], first); });
     const std::string second = run.send_packet(kFarRoute);
     run.wait(500ms);
-    run.ask(stamp_of(first));
+    run.ask(header_of(first));
     run.ask(second);
     run.wait(500ms);
   }

@@ -260,7 +260,7 @@ TEST(AHubWhoseLeavesKeepBeingCutOffForAMoment, IsNotCalledUnstable) {
   EXPECT_THAT(outcome.verdicts(), Not(Contains("unstable:hub")));
 }
 
-// Their second links are cut too, but are too dear to carry anything that would show it.
+// Their second links are cut too, but are too costly to carry anything that would show it.
 TEST(AHubWhoseLeavesKeepBeingCutOffForAMoment, IsNotCalledUnstableThoughTheyHaveIdleLinks) {
   Sketch map = star();
   for (int index = 0; index < 3; ++index) map.line({nth("y", index), "spare"}, "cost: 1000, delay_ms: 5");

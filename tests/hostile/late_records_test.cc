@@ -1,8 +1,8 @@
 // What late records, and words about time, do to the sealing of epochs.
+#include "control/ledger/record.h"
 #include "hostile/disputes.h"
 #include "hostile/sketch.h"
 #include "known_bug.h"
-#include "verdict/record.h"
 
 namespace tallymesh::attack {
 namespace {

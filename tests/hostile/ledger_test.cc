@@ -3,7 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "attack/rogue.h"
-#include "verdict/record.h"
+#include "control/ledger/record.h"
 
 namespace tallymesh::attack {
 namespace {
@@ -80,14 +80,14 @@ TEST(AnAntedaterThatSignsEveryVersionForEveryEpoch, HoldsUpNoCorrectLink) {
     }
   };
   for (int turn = 0; turn < 40; ++turn) {
-    std::string stamp;
+    std::string header;
     run.act([&](Scene& scene) {  // its sends fail once its neighbours have shut it out
       const Buffer frame = seal_packet(scene, way);
-      stamp = as_text(wire::Packet::parse(frame).value().stamp.bytes);
+      header = as_text(wire::Packet::parse(frame).value().header.bytes);
       scene.router.send_frame(way[1], frame);
     });
     run.wait(400ms);
-    run.ask(stamp);
+    run.ask(header);
   }
   const Outcome outcome = run.finish();
   EXPECT_TRUE(outcome.keeps_the_promises());
@@ -178,9 +178,9 @@ void expect_a_flooder_to_be_cut(bool does_accomplice_hear) {
     scene.send(id("m0"), message);
   };
   for (int turn = 0; turn < 40; ++turn) {  // questions that would wait behind all that
-    const std::string stamp = run.send_packet(route({"m1", "m0", "n0", "n1", "n2"}));
+    const std::string header = run.send_packet(route({"m1", "m0", "n0", "n1", "n2"}));
     run.wait(400ms);
-    run.ask(stamp);
+    run.ask(header);
   }
   run.on_poll = nullptr;
   const Outcome outcome = run.finish();

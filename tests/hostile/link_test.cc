@@ -1,4 +1,4 @@
-// The two facts that blame rests on, attacked below the reach of a Stage: a receipt means that the neighbour took the
+// The two facts that blame rests on, attacked below the reach of a Stage: an ACK means that the neighbour took the
 // frame, and one boot id means one unbroken log.
 #include <random>
 
@@ -7,7 +7,7 @@
 namespace tallymesh {
 namespace {
 
-// Greetings show the boot id. Else the thief could give receipts for the router that has just replaced its key.
+// Greetings show the boot id. Else the thief could give ACKs for the router that has just replaced its key.
 TEST_F(TwoEnds, AThiefOfTheOldKeyDoesNotPassForTheSameBootAsTheNewKey) {
   End thief(clock_, {kDownstream, 1, BootId{7}});
   exchange(thief);
@@ -16,7 +16,7 @@ TEST_F(TwoEnds, AThiefOfTheOldKeyDoesNotPassForTheSameBootAsTheNewKey) {
   EXPECT_THAT(upstream_.rebooted, testing::ElementsAre(false, true));
 }
 
-// As when a starved router has not yet read the receipts that wait in its socket.
+// As when a starved router has not yet read the ACKs that wait in its socket.
 TEST_F(TwoEnds, AFlushSendsWhatIsQueuedAndGivesNothingUpHoweverLongTheSilence) {
   End downstream(clock_, {kDownstream});
   exchange(downstream);
@@ -39,7 +39,7 @@ TEST_F(TwoEnds, AThiefOfTheOldKeyCannotSaveItsSessionByShowingTheNewIdentity) {
   EXPECT_EQ(upstream_.link().peer_generation(), 1);
 }
 
-// It may have been resumed from a snapshot, which has its boot id but not all that it gave receipts for.
+// It may have been resumed from a snapshot, which has its boot id but not all that it gave ACKs for.
 TEST_F(TwoEnds, ANeighborMayHaveForgottenBetweenAnyTwoSessions) {
   End downstream(clock_, {kDownstream});
   exchange(downstream);
@@ -88,7 +88,7 @@ TEST_F(TwoEnds, NorDoesOneThatWasAnsweredFromWithinASession) {
   EXPECT_EQ(upstream_.link().peer_boot(), BootId{8});
 }
 
-// Only 32 bits of a number travel. So in a long session a taped receipt would one day speak for new datagrams, which
+// Only 32 bits of a number travel. So in a long session a taped ACK would one day speak for new datagrams, which
 // whoever holds the tape could then drop.
 TEST_F(TwoEnds, ATapedDatagramIsRefusedLongBeforeItsNumbersComeRound) {
   End downstream(clock_, {kDownstream});
@@ -327,15 +327,15 @@ TEST_F(ALinkThatKeepsOrder, AnswersNoReplay) {
 }
 
 TEST(ASenderThatNeverFillsItsGap, GetsNoMoreThanAWindowHeld) {
-  link::Order order;
+  link::ReorderBuffer order;
   Buffer content;
   Buffer frame = frame_named(0);
   frame.resize(8000);
   wire::put_frame(content, frame);
   uint64_t held = 0;
-  while (order.has_room()) order.hold(++held, content, [](Bytes, const wire::Marks&) {});
+  while (order.has_room()) order.hold(++held, content, [](Bytes, const wire::FrameMetadata&) {});
   EXPECT_EQ(held, limits::kWindowBytes / content.size() + 1);
-  order.release_below(held + 1, [](Bytes, const wire::Marks&) {});
+  order.release_below(held + 1, [](Bytes, const wire::FrameMetadata&) {});
   EXPECT_TRUE(order.has_room());
 }
 

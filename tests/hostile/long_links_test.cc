@@ -26,7 +26,7 @@ TEST(ASatelliteLink, IsMeasuredStaysUpAndLosesNothing) {
     SCOPED_TRACE(delay_ms);
     sim::Simulation run(over_a_link_of(delay_ms, 100));
     run.run_until(2s);
-    const uint64_t repairs = long_link_in(run).datagrams_repaired();  // before the session's first receipt
+    const uint64_t repairs = long_link_in(run).datagrams_repaired();  // before the session's first ACK
     run.run_until(25s);
     EXPECT_NEAR(long_link_in(run).rtt_ms(), 2 * delay_ms, 20);
     EXPECT_EQ(long_link_in(run).datagrams_repaired(), repairs);
@@ -77,7 +77,7 @@ TEST(OneCutOfOneWayOfASatelliteLink, GivesNoVerdict) {
     EXPECT_THAT(verdicts_after_one_cut(delay_ms), IsEmpty()) << delay_ms;
 }
 
-// The next session must not give its first datagrams up before their receipts can come.
+// The next session must not give its first datagrams up before their ACKs can come.
 TEST(OneCutOfOneWayOfALinkOf700Ms, GivesNoVerdict) {
   const scenario::Scenario scenario = over_a_link_of(700, 200, "{at_s: 8, cut: [[a, b]], one_way: true, for_s: 4}");
   const Outcome outcome(sim::Simulation(scenario).finish());

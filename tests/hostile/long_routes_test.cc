@@ -1,8 +1,8 @@
 // Routes that take longer to cross than the protocol's fixed waits allow.
-#include "routing/long_routes.h"
+#include "control/routing/long_routes.h"
 
+#include "control/routing/partitions.h"
 #include "hostile/open_bugs.h"
-#include "routing/islands.h"
 
 namespace tallymesh::attack {
 namespace {

@@ -1,4 +1,4 @@
-// Ways that have more routers than a stamp can hold.
+// Ways that have more routers than a route header can hold.
 #include "hostile/open_bugs.h"
 
 namespace tallymesh::attack {

@@ -86,10 +86,10 @@ events: [{at_s: 8, impair: {links: [[p, q]], capacity_mbps: 4}, for_s: 20}])"));
 }
 
 TEST(ADropperThatPleadsCongestion, IsExcludedWhenItFindsASecondVictimHalfAMinuteAfterTheFirstHasLeft) {
-  const std::string home = "cost: 1, delay_ms: 5, capacity_mbps: 1";
+  const std::string primary = "cost: 1, delay_ms: 5, capacity_mbps: 1";
   const std::string detour = "cost: 3, delay_ms: 5, capacity_mbps: 1";
   Sketch map;
-  map.line({"a", "x", "z"}, home).line({"b", "x"}, home).line({"a", "w", "z"}, detour).line({"b", "w"}, detour);
+  map.line({"a", "x", "z"}, primary).line({"b", "x"}, primary).line({"a", "w", "z"}, detour).line({"b", "w"}, detour);
   const Outcome outcome = play(map.scenario(1, R"(
 duration_s: 110
 protocol: {k: 1, max_compromised: 1}

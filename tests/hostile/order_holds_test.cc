@@ -7,7 +7,7 @@ namespace {
 // It looks like a fault of x, c or their wire. The segment b - x - c becomes `lossy`, so a doubts x for a day.
 constexpr std::string_view kLoss = "{at_s: 3, for_s: 30, attack: {routers: [x], action: drop, rate: 0.3, cover: wire}}";
 
-bool is_home_within(OrderedMesh& mesh, Duration time) {
+bool is_primary_within(OrderedMesh& mesh, Duration time) {
   for (const Duration end = mesh.run.now() + time; !mesh.uses_x() && mesh.run.now() < end;) mesh.wait(100ms);
   return mesh.uses_x();
 }
@@ -18,7 +18,7 @@ TEST(AClearOfOneRouterOrLink, EndsTheDoubtsOnItsNeighboursToo) {
     mesh.run.run_until(80s);
     ASSERT_FALSE(mesh.uses_x());
     ASSERT_EQ(mesh.hand("z", mesh.clear(subject)), "");
-    EXPECT_TRUE(is_home_within(mesh, 4s)) << subject[0];
+    EXPECT_TRUE(is_primary_within(mesh, 4s)) << subject[0];
   }
 }
 
@@ -26,7 +26,7 @@ TEST(AClearOfOneRouterOrLink, EndsNoDoubtOnAnotherRoute) {
   OrderedMesh mesh{std::string(kLoss)};
   mesh.run.run_until(80s);
   ASSERT_EQ(mesh.hand("z", mesh.clear({"y"})), "");
-  EXPECT_FALSE(is_home_within(mesh, 20s));
+  EXPECT_FALSE(is_primary_within(mesh, 20s));
 }
 
 TEST(AClearOfOneRouterOrLink, HoldsWheneverTheIngressRestarts) {
@@ -37,7 +37,7 @@ TEST(AClearOfOneRouterOrLink, HoldsWheneverTheIngressRestarts) {
     mesh.run.run_until(80s);
     ASSERT_EQ(mesh.hand("z", order), "");
     mesh.run.run_until(86s);
-    EXPECT_TRUE(is_home_within(mesh, 4s)) << crash_s;
+    EXPECT_TRUE(is_primary_within(mesh, 4s)) << crash_s;
   }
 }
 
@@ -53,7 +53,7 @@ TEST(AClearOfOneRouterOrLink, ForgivesARestartedIngressItsHarmOfAFewSecondsBefor
     mesh.wait(3s);
     ASSERT_EQ(mesh.hand("z", order), "");
     mesh.wait(4s);
-    EXPECT_TRUE(is_home_within(mesh, 4s)) << harm_s;
+    EXPECT_TRUE(is_primary_within(mesh, 4s)) << harm_s;
   }
 }
 
@@ -64,14 +64,14 @@ TEST(AClearOfOneRouterOrLink, ReachesAnIngressThatWasAwayUntilItsEnd) {
   mesh.wait(2s);
   ASSERT_EQ(mesh.hand("z", order), "");
   mesh.run.run_until(113s);
-  EXPECT_TRUE(is_home_within(mesh, 4s));
+  EXPECT_TRUE(is_primary_within(mesh, 4s));
 }
 
 TEST(AClearOfOneRouterOrLink, ForgivesARestartedIngressNoHarmThatCameAfterIt) {
   OrderedMesh mesh(fmt::format("{}, {{at_s: 60, crash: [a], for_s: 2}}", kLoss));
   ASSERT_EQ(mesh.run.router("z")->submit_order(mesh.sign(mesh.order(pb::Order::CLEAR, {"x"}, 10min, -2s))), "");
   mesh.run.run_until(66s);
-  EXPECT_FALSE(is_home_within(mesh, 80s));
+  EXPECT_FALSE(is_primary_within(mesh, 80s));
 }
 
 TEST(AnIngressWithAFullDisk, KeepsItsLinksThroughOrdersAndItsNeighboursDrains) {

@@ -98,8 +98,8 @@ TEST(AShufflerThatOpensMoreGapsThanAnyTableHolds, HasEveryPacketThatItDropsRepor
   };
   std::map<wire::RunId, Numbers> runs;  // the victim gets another when it is protected
   run.on_transit = [&](Scene& scene, const wire::Packet& packet) {
-    if (!is_victims(packet.stamp.route)) return true;
-    if (scene.dice.chance(0.01)) return runs[packet.stamp.run].dropped.add(packet.stamp.sequence), false;
+    if (!is_victims(packet.header.route)) return true;
+    if (scene.dice.chance(0.01)) return runs[packet.header.run].dropped.add(packet.header.sequence), false;
     if (first.empty()) return first.assign(packet.bytes.begin(), packet.bytes.end()), false;
     scene.router.send_frame(id("m4"), packet.bytes);
     scene.router.send_frame(id("m4"), std::exchange(first, {}));
@@ -109,7 +109,7 @@ TEST(AShufflerThatOpensMoreGapsThanAnyTableHolds, HasEveryPacketThatItDropsRepor
     const wire::Report report = wire::Report::parse(frame).value();
     if (!is_victims(report.route)) return true;
     auto& [dropped, missing, reported] = runs[report.run];
-    for (const auto& range : report.blemishes.missing) missing.add(range.from, range.to);
+    for (const auto& range : report.anomalies.missing) missing.add(range.from, range.to);
     reported = std::max<uint64_t>(reported, report.first + report.count);
     return true;
   };
@@ -133,7 +133,7 @@ TEST(TheCopiesOfAThinVictim, ComeNoThickerOnAnyRouteThanItsOwnPackets) {
   bool has_struck = false;
   run.on_transit = [&](Scene&, const wire::Packet& packet) {
     if (packet.payload.empty()) return true;
-    ++seen[packet.stamp.route.copy()];
+    ++seen[packet.header.route.copy()];
     EXPECT_TRUE(payloads.emplace(as_text(packet.payload)).second);
     return std::exchange(has_struck, true);
   };

@@ -256,7 +256,7 @@ TEST(AVerdictWithoutBlame, HasNoTimeLeftOnceOneOfItsRoutersIsPardoned) {
   EXPECT_FALSE(mesh.is_unstable());
 }
 
-TEST(AnOrderToClear, LiftsVerdictsWithoutBlameAndBringsTrafficHomeInFiveSeconds) {
+TEST(AnOrderToClear, LiftsVerdictsWithoutBlameAndBringsTrafficPrimaryInFiveSeconds) {
   OrderedMesh mesh(kThreeQuickCuts);
   mesh.run.run_until(60s);
   ASSERT_EQ(mesh.hand("z", mesh.clear({"b", "y"})), "");

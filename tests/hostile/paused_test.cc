@@ -30,9 +30,9 @@ class ARouterThatResumes : public testing::Test {
     }
     return wrong;
   }
-  std::vector<uint32_t> mustered() {
+  std::vector<uint32_t> polled() {
     std::vector<uint32_t> routers;
-    for (const pb::Signed& one : last().muster_answers())
+    for (const pb::Signed& one : last().conviction_poll_answers())
       routers.push_back(wire::peek<pb::MusterAnswer>(one)->router());
     return routers;
   }
@@ -59,57 +59,58 @@ TEST_F(ARouterThatResumes, RunsAgainIfTheWholeMeshWasPaused) {
   EXPECT_TRUE(is_running());
 }
 
-TEST_F(ARouterThatResumes, HasWhatItMissedOnceARollCallIsAnsweredThoughItsClockStoodStill) {
+TEST_F(ARouterThatResumes, HasWhatItMissedOnceASyncBarrierIsAnsweredThoughItsClockStoodStill) {
   pause({2}, 8s);
   const uint32_t call = last().call_roll();
   for (Duration since{}; !last().is_roll_answered(call); since += kPollPeriod) {
-    ASSERT_LT(since, limits::kRollCallTime);
+    ASSERT_LT(since, limits::kSyncBarrierTime);
     row_.run(kPollPeriod);
   }
   EXPECT_EQ(last().pardons().size(), 1);
 }
 
-// Such a neighbour answers a roll call at once, so a pardon rests on a muster.
+// Such a neighbour answers a sync barrier at once, so a pardon rests on a conviction poll.
 TEST_F(ARouterThatResumes, IsNotReassuredByANeighborWhoseClockStoodStillToo) {
   pause({1, 2}, 8s);
   row_.nodes[0].is_paused = true;
-  last().call_muster(7);
-  row_.run(limits::kRollCallTime);
-  EXPECT_THAT(mustered(), testing::ElementsAre(2, 1));
+  last().call_conviction_poll(7);
+  row_.run(limits::kSyncBarrierTime);
+  EXPECT_THAT(polled(), testing::ElementsAre(2, 1));
   row_.nodes[0].is_paused = false;
   row_.run(10s);
-  EXPECT_THAT(mustered(), testing::ElementsAre(2, 1, 0));
+  EXPECT_THAT(polled(), testing::ElementsAre(2, 1, 0));
   EXPECT_EQ(last().pardons().size(), 1);
 }
 
 // Its neighbour stood still with it, and so is no wiser. But the two are not more than f.
 TEST_F(ARouterThatResumes, GetsTooFewSignersForWhatItHeldWhileItsClockStoodStill) {
   pause({1, 2}, 8s);
-  last().canvass(7, {});
+  last().signed_query(7, {});
   for (Duration since{}; last().pardons().empty(); since += kPollPeriod) {
     ASSERT_LT(since, 5s);
-    ASSERT_LE(last().canvassed(7).value_or(wire::Canvassed()).answers.size(), 2);
+    ASSERT_LE(last().query_outcome(7).value_or(wire::QueryOutcome()).answers.size(), 2);
     row_.run(kPollPeriod);
   }
 }
 
-using AMuster = ARouterThatResumes;
+using AConvictionPoll = ARouterThatResumes;
 
-TEST_F(AMuster, IsAnsweredOnlySoOften) {
+TEST_F(AConvictionPoll, IsAnsweredOnlySoOften) {
   row_.has_traffic = false;
   row_.run(5s);
   int answered = 0;
   for (uint64_t call = 1; call <= 400; ++call) {
-    last().call_muster(call);
+    last().call_conviction_poll(call);
     row_.run(500ms);
-    answered += mustered().size() == 3 && wire::peek<pb::MusterAnswer>(last().muster_answers()[0])->muster() == call;
+    answered +=
+        polled().size() == 3 && wire::peek<pb::MusterAnswer>(last().conviction_poll_answers()[0])->muster() == call;
   }
-  EXPECT_THAT(3 * answered,
-              testing::AllOf(testing::Gt(limits::kLeastMusterBurst),
-                             testing::Le(limits::kLeastMusterBurst + 3 + 200 * limits::kAdvertisementsPerSecond)));
+  EXPECT_THAT(3 * answered, testing::AllOf(testing::Gt(limits::kLeastConvictionPollBurst),
+                                           testing::Le(limits::kLeastConvictionPollBurst + 3 +
+                                                       200 * limits::kAdvertisementsPerSecond)));
 }
 
-TEST_F(AMuster, IsCalledOnlyWhenAllWillAnswerItEvenAfterARestart) {
+TEST_F(AConvictionPoll, IsCalledOnlyWhenAllWillAnswerItEvenAfterARestart) {
   row_.has_traffic = false;
   row_.nodes[0].amend = [](CertificateTerms& terms) { terms.links.push_back({RouterId{99}, "the-hundredth", 1}); };
   row_.restart(0);
@@ -120,13 +121,13 @@ TEST_F(AMuster, IsCalledOnlyWhenAllWillAnswerItEvenAfterARestart) {
       row_.restart(2);
       row_.run(15s);
     }
-    for (Duration waited{}; !last().request_muster(call); waited += 1s) {
+    for (Duration waited{}; !last().request_conviction_poll(call); waited += 1s) {
       ASSERT_LT(waited, 60s);
       row_.run(1s);
     }
-    row_.run(limits::kRollCallTime);
-    ASSERT_EQ(mustered().size(), 3) << call;
-    ASSERT_EQ(wire::peek<pb::MusterAnswer>(last().muster_answers()[0])->muster(), call);
+    row_.run(limits::kSyncBarrierTime);
+    ASSERT_EQ(polled().size(), 3) << call;
+    ASSERT_EQ(wire::peek<pb::MusterAnswer>(last().conviction_poll_answers()[0])->muster(), call);
   }
 }
 

@@ -1,5 +1,5 @@
 // A verdict without blame lasts as long as its author had decided, whatever then happens to the author.
-#include "audit/probation_book.h"
+#include "control/audit/probation_store.h"
 #include "core/keeper.h"
 #include "hostile/open_bugs.h"
 
@@ -103,7 +103,7 @@ TEST(AProbationThatHasBegunAgain, OutlastsTheReturnOfAnOldDisk) {
   static_assert(audit::sanction_for(audit::Offence::kUsedWhileDown).probation == 30s);
   const auto offend = [&] { before.report(link, audit::Offence::kUsedWhileDown, clock.now()); };
   offend();
-  audit::ProbationBook(self, clock, keeper.ledger, before).review();
+  audit::ProbationStore(self, clock, keeper.ledger, before).review();
   const auto backup = keeper.disk;
   clock.advance(clock.now() + 25s);
   offend();
@@ -111,7 +111,7 @@ TEST(AProbationThatHasBegunAgain, OutlastsTheReturnOfAnOldDisk) {
   ASSERT_TRUE(before.is_on_probation(link));
 
   audit::Penalty after(clock, overload, self.id(), [](auto&&...) {});
-  audit::ProbationBook book(self, clock, keeper.ledger, after);
+  audit::ProbationStore book(self, clock, keeper.ledger, after);
   book.load(backup);
   book.review();
   EXPECT_TRUE(after.is_on_probation(link));

@@ -8,7 +8,7 @@ namespace {
 
 const Route kRoute{RouterId{0}, RouterId{1}, RouterId{2}};
 
-// Sends each packet of its tape once the link is up, and its stamp is not ahead.
+// Sends each packet of its tape once the link is up, and its route header is not ahead.
 struct Taper : Stage {
   bool on_transit(Insider&, const wire::Packet& packet) override {
     if (is_taping) tape.emplace_back(packet.bytes.begin(), packet.bytes.end());
@@ -17,7 +17,7 @@ struct Taper : Stage {
   void on_poll(Insider& router, Instant) override {
     now = router.mesh_time();
     egress_boot = router.advertised_boot(kRoute[2]);
-    const auto is_due = [&] { return wire::nearest(wire::Stamp::parse(tape.front())->time, now) <= now; };
+    const auto is_due = [&] { return wire::nearest(wire::RouteHeader::parse(tape.front())->time, now) <= now; };
     while (is_playing && !tape.empty() && is_due() && router.send_frame(kRoute[2], tape.front())) tape.pop_front();
   }
 
@@ -98,7 +98,7 @@ TEST_F(ATapedPacket, IsNotDeliveredAgainAfterTheEgressRestartsWithItsClockSetBac
   EXPECT_EQ(delivered_in_playing(12s), 0);
 }
 
-TEST_F(ATapedPacket, IsNotDeliveredAgainWhenItsStampComesRound) {
+TEST_F(ATapedPacket, IsNotDeliveredAgainWhenItsHeaderComesRound) {
   tape(20s);
   for (const uint16_t id : {0, 1, 2}) row_.restart(id, (int64_t{1} << 32) * 1ms - 10s);
   row_.run(5s);
@@ -115,7 +115,7 @@ TEST_F(ATapedPacket, IsDeliveredOnceThoughItsIngressHasMoreRunsThanAreReportedOn
   const size_t runs = limits::kRunsPerIngress + 50;
   for (uint32_t run = 0; run < runs; ++run) {
     Buffer frame;
-    wire::Stamp::put(frame, kRoute, wire::RunId{run}, 0, wire::stamp_time(taper_.now));
+    wire::RouteHeader::put(frame, kRoute, wire::RunId{run}, 0, wire::header_time(taper_.now));
     key.seal(frame, Buffer(20, 0x45), wire::Sealed::kReal, taper_.egress_boot);
     taper_.tape.insert(taper_.tape.end(), 2, frame);
   }

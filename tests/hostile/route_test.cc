@@ -147,7 +147,7 @@ TEST(ARefusal, IsNoCoverOnASoundRoute) {
   RogueRun run("m3", {});
   run.wait(kAttackTime);
   run.on_transit = [](Scene& scene, const wire::Packet& packet) {
-    if (packet.stamp.route.ingress() != id("m0") || !scene.dice.chance(0.02)) return true;
+    if (packet.header.route.ingress() != id("m0") || !scene.dice.chance(0.02)) return true;
     scene.router.note_loss(packet, pb::Statement::REFUSED);
     return false;
   };
@@ -164,20 +164,20 @@ TEST(AnAskerThatFillsALinkWithFramesInFlight, PaysForEachSearchOfThem) {
     Arena arena = kQuiet;
     arena.events = {"{at_s: 0, impair: {links: [[m2, m3]], delay_ms: 100}}"};
     RogueRun run("n1", arena);
-    std::vector<std::string> stamps(60);
-    for (std::string& stamp : stamps) stamp = run.send_packet(route({"n1", "m2", "m3"}));
+    std::vector<std::string> headers(60);
+    for (std::string& header : headers) header = run.send_packet(route({"n1", "m2", "m3"}));
     run.wait(500ms);
     run.act([&](Scene& scene) {
       const Buffer frame = seal_packet(scene, route({"n1", "m2", "m3"}));
       for (int sent = 0; sent < frames; ++sent) scene.router.send_frame(id("m2"), frame);
     });
     run.act([&](Scene& scene) {
-      for (const std::string& stamp : stamps) {
-        scene.send(id("m2"), open_trace(scene, stamp, claim_of_passing(scene, id("m2"), stamp)));
+      for (const std::string& header : headers) {
+        scene.send(id("m2"), open_trace(scene, header, claim_of_passing(scene, id("m2"), header)));
       }
     });
     run.wait(2s);
-    ASSERT_THAT(run.testimonies(), SizeIs(stamps.size()));
+    ASSERT_THAT(run.testimonies(), SizeIs(headers.size()));
     const auto refused = std::ranges::count(run.testimonies(), 1, &pb::Testimony::statements_size);
     EXPECT_TRUE(frames == 0 ? refused == 0 : refused > 10) << refused;
     EXPECT_THAT(run.finish().blame(), testing::Each(testing::HasSubstr("n1")));

@@ -7,7 +7,7 @@
 namespace tallymesh::attack {
 namespace {
 
-// Each spoke has a leaf, and dearer links to other spokes.
+// Each spoke has a leaf, and costlier links to other spokes.
 scenario::Scenario wheel(int spokes) {
   std::string routers = "{name: hub}";
   std::string links;

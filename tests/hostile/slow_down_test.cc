@@ -19,24 +19,24 @@ Outcome slowed_to_3_mbps(Sketch map, int seconds = 65) {
   return Outcome(run.finish());
 }
 
-// With so many links at p, acme's floor is under half of what it sends.
+// With so many links at p, acme's guaranteed rate is under half of what it sends.
 Sketch hub_at_p() {
   Sketch hub;
   for (int stub = 0; stub < 20; ++stub) hub.line({"p", nth("stub", stub)});
   return hub;
 }
 
-TEST(AWishToSlowDownBelowTheFloors, CostsAStreamOnlyWhatIsTooMuch) {
+TEST(ASlowdownToSlowDownBelowTheGuarantees, CostsAStreamOnlyWhatIsTooMuch) {
   const Outcome outcome = slowed_to_3_mbps({});
   EXPECT_NEAR(loss_between(outcome, 5, 28), 0.42, 0.03);
   EXPECT_THAT(outcome.verdicts(), testing::ElementsAre("congested:q"));
 }
 
-TEST(AWishToSlowDownBelowTheFloors, GivesNoOtherVerdictThoughItOutlastsAnAdmission) {
+TEST(ASlowdownToSlowDownBelowTheGuarantees, GivesNoOtherVerdictThoughItOutlastsAnAdmission) {
   EXPECT_THAT(slowed_to_3_mbps({}, 700).verdicts(), testing::ElementsAre("congested:q"));
 }
 
-TEST(AWishToSlowDownBelowTheFloors, GivesNoOtherVerdictAsItFallsAndRisesAndEnds) {
+TEST(ASlowdownToSlowDownBelowTheGuarantees, GivesNoOtherVerdictAsItFallsAndRisesAndEnds) {
   Sketch map;
   sim::Simulation run(row_to_slow(map, 90, "{name: bulk, customer: bulk, from: a, to: z, pps: 4000, size: 1250}"));
   for (const uint64_t mbps : {36, 30, 8, 20, 4, 1, 36, 0}) {
@@ -46,7 +46,7 @@ TEST(AWishToSlowDownBelowTheFloors, GivesNoOtherVerdictAsItFallsAndRisesAndEnds)
   EXPECT_THAT(Outcome(run.finish()).verdicts(), testing::ElementsAre("congested:q"));
 }
 
-TEST(AWishToSlowDownBelowTheFloors, LeavesASmallVictimOfTheNeighbourItsFloor) {
+TEST(ASlowdownToSlowDownBelowTheGuarantees, LeavesASmallVictimOfTheNeighbourItsFloor) {
   Sketch map;
   auto scenario = row_to_slow(map, 65, "{name: bulk, customer: bulk, from: p, to: z, pps: 8000, size: 1250}");
   scenario.traffic.streams[0].pps = 100;
@@ -62,7 +62,7 @@ TEST(AWishToSlowDownBelowTheFloors, LeavesASmallVictimOfTheNeighbourItsFloor) {
   EXPECT_LT(excluded_at(run.finish(), "a", "p", {"a", "p", "q", "z"}), 63);
 }
 
-TEST(AWishToSlowDownThatCostsNothing, GivesNoVerdict) {
+TEST(ASlowdownToSlowDownThatCostsNothing, GivesNoVerdict) {
   Sketch map;
   sim::Simulation run(row_to_slow(map));
   run.run_until(3s);
@@ -70,13 +70,13 @@ TEST(AWishToSlowDownThatCostsNothing, GivesNoVerdict) {
   EXPECT_THAT(Outcome(run.finish()).verdicts(), testing::IsEmpty());
 }
 
-TEST(AFalseWishToSlowDown, GetsItsAuthorIntoAVerdictEvenAboveTheFloors) {
+TEST(AFalseSlowdownToSlowDown, GetsItsAuthorIntoAVerdictEvenAboveTheGuarantees) {
   const Outcome outcome = slowed_to_3_mbps(hub_at_p());
   EXPECT_GT(loss_between(outcome, 5, 63), 0.4);
   EXPECT_THAT(outcome.verdicts(), testing::ElementsAre("congested:q"));
 }
 
-TEST(AFalseWishToSlowDown, GetsAnAuthorThatAdmitsNothingExcludedAndItsNeighbourNoVerdictOfItsOwn) {
+TEST(AFalseSlowdownToSlowDown, GetsAnAuthorThatAdmitsNothingExcludedAndItsNeighbourNoVerdictOfItsOwn) {
   Sketch map = hub_at_p();
   const scenario::Scenario scenario = row_to_slow(map);
   RogueRun run({map["q"]}, scenario);

@@ -9,7 +9,7 @@ namespace tallymesh::attack {
 namespace {
 
 bool is_victims(const wire::Packet& packet) {
-  return packet.stamp.route.ingress() == id("m0") && packet.stamp.route.egress() == id("m6");
+  return packet.header.route.ingress() == id("m0") && packet.header.route.egress() == id("m6");
 }
 
 bool spares(Scene& scene, const wire::Packet& packet) { return !is_victims(packet) || !scene.dice.chance(0.03); }
@@ -21,7 +21,7 @@ void keep_up(RogueRun& run, Duration time, const std::function<void(Scene&)>& ac
 // A packet that nobody sealed.
 Buffer forge(Scene& scene, const Route& route, wire::RunId run, uint32_t sequence, size_t bytes) {
   Buffer frame;
-  wire::Stamp::put(frame, route, run, sequence, wire::stamp_time(scene.router.mesh_time()), true);
+  wire::RouteHeader::put(frame, route, run, sequence, wire::header_time(scene.router.mesh_time()), true);
   append(frame, as_bytes(scene.dice.junk(wire::kPacketTagSize + bytes)));
   return frame;
 }
@@ -39,7 +39,7 @@ TEST(AParrotThatAnswersBadReportsWithOldGoodOnes, IsLeft) {
   run.on_report = [&](Scene& scene, Bytes frame) {
     const wire::Report report = wire::Report::parse(frame).value();
     if (report.route.ingress() != id("m0") || report.route.egress() != id("m6")) return true;
-    if (report.blemishes.empty()) return good.assign(frame.begin(), frame.end()), true;
+    if (report.anomalies.empty()) return good.assign(frame.begin(), frame.end()), true;
     scene.router.send_frame(Hop::of(id("m3"), report.route).value().upstream, good);
     return false;
   };
@@ -54,7 +54,7 @@ TEST(ATruncatorThatCutsTestimonyFarBeyondItself, IsLeftAndNotOnlyItsScapegoats) 
   run.wait(kAttackTime);
   run.on_transit = [&](Scene& scene, const wire::Packet& packet) {
     if (spares(scene, packet)) return true;
-    // A stand-in that dies at the egress makes every statement on the way say that the stamp passed.
+    // A stand-in that dies at the egress makes every statement on the way say that the route header passed.
     Buffer stand_in(packet.bytes.begin(), packet.bytes.end());
     stand_in.back() ^= 1;
     scene.router.send_frame(scene.hop_of(packet.bytes).value().downstream, stand_in);
@@ -92,7 +92,7 @@ TEST(AVentriloquistThatForgesTheVictimsRunFromAnotherRoute, MovesNothing) {
   RogueRun run("m3", {.duration_s = 14});
   std::optional<wire::RunId> victims_run;
   run.on_transit = [&](Scene&, const wire::Packet& packet) {
-    if (is_victims(packet)) victims_run = packet.stamp.run;
+    if (is_victims(packet)) victims_run = packet.header.run;
     return true;
   };
   run.wait(kAttackTime);

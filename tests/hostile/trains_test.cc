@@ -36,7 +36,7 @@ TEST(ATrain, IsTakenOnceInWhateverOrderAndHoweverOftenItsPiecesCome) {
   }
 }
 
-TEST(ATrain, GetsNoReceiptWhileAPieceIsMissingAndIsThenGivenUpWhole) {
+TEST(ATrain, GetsNoAckWhileAPieceIsMissingAndIsThenGivenUpWhole) {
   Railway link;
   link.is_lost = [](Bytes datagram) { return is_piece(datagram) && wire::Piece::parse(datagram, 0)->index == 3; };
   link.deliver(link.send(20));
@@ -98,7 +98,7 @@ TEST(ATrain, CrossesAWireThatHasJustBegunToLoseHalf) {
   EXPECT_TRUE(link.has_taken_all_in_order());
 }
 
-TEST(ATrain, WhoseReceiptIsOnlyLateHasJustItsTailSentAgain) {
+TEST(ATrain, WhoseAckIsOnlyLateHasJustItsTailSentAgain) {
   Railway link;
   link.deliver(link.send(100));
   for (int ms = 0; ms < 150; ++ms) EXPECT_TRUE(std::ranges::none_of(link.send(0), is_piece));
@@ -202,11 +202,11 @@ TEST(ALinksTag, DependsOnEveryByteAndOnWhereTheContentEnds) {
 
 TEST(ALinksTag, IsRefusedIfAnyByteOfALongDatagramIsChanged) {
   link::SessionTags tags{link::SessionKeys{}};
-  link::Parcel parcel{Buffer(wire::kHeaderSize + 2000, 7)};
-  tags.seal(parcel);
-  Buffer datagram = parcel.bytes;
+  link::DatagramBuffer buffer{Buffer(wire::kHeaderSize + 2000, 7)};
+  tags.seal(buffer);
+  Buffer datagram = buffer.bytes;
   wire::finish_datagram(datagram, RouterId{1}, 1, {.content = wire::Content::kFrames});
-  append(datagram, tags.tag(datagram, parcel));
+  append(datagram, tags.tag(datagram, buffer));
   const auto passes = [&] {
     const auto sealed = wire::SealedDatagram::parse(datagram);
     return sealed && tags.check(*sealed);

@@ -3,7 +3,7 @@
 
 #include <gmock/gmock.h>
 
-#include "link/links.h"
+#include "dataplane/link/links.h"
 #include "operator/authority.h"
 
 namespace tallymesh {
@@ -89,12 +89,12 @@ class End final : link::Listener {
     for (Reader reader(all); !reader.rest().empty();)
       append(sent.emplace_back(), reader.take(std::min(train.piece_size(), reader.rest().size())));
   }
-  void on_frame(RouterId, Bytes frame, const wire::Marks&) override {
+  void on_frame(RouterId, Bytes frame, const wire::FrameMetadata&) override {
     bytes_taken += frame.size();
     taken.push_back(name_of(frame));
   }
-  void on_overflow(Bytes, const wire::Marks&) override {}
-  void on_given_up(Bytes frame, const wire::Marks&) override { given_up.push_back(name_of(frame)); }
+  void on_overflow(Bytes, const wire::FrameMetadata&) override {}
+  void on_given_up(Bytes frame, const wire::FrameMetadata&) override { given_up.push_back(name_of(frame)); }
   void on_session_opened(RouterId, bool has_rebooted) override { rebooted.push_back(has_rebooted); }
   void on_link_up(RouterId) override {}
   void on_link_down(RouterId, std::string_view) override {}

@@ -39,7 +39,7 @@ events:
   EXPECT_THAT(outcome.events("link_down"), testing::IsEmpty());
 }
 
-// Neighbours are near enough to form one island, but for the two ends of one link.
+// Neighbours are near enough to form one partition, but for the two ends of one link.
 TEST(RoutersThatBootWithClocksSpreadOverASecond, HaveAllTheirLinksUpWithinTenSeconds) {
   Sketch map;
   map.line({"a", "b", "c", "d", "e", "a"}, "cost: 1, delay_ms: 1");

@@ -13,7 +13,7 @@ void deliver_at_once(End& to, const Datagrams& datagrams, link::JoinedTrains* jo
 }
 
 // Every other datagram from the far end is lost.
-void leave_gaps_for_the_next_receipt(Railway& link) {
+void leave_gaps_for_the_next_ack(Railway& link) {
   for (uint16_t name = 0; name < 400; ++name) {
     link.to.link().send_frame({}, frame_named(name), 3);
     link.to.link().poll();
@@ -25,14 +25,14 @@ TEST(ATrainThatTheHostSeals, HasTheBytesThatTheRouterWouldHaveSent) {
   Railway by_router;
   Railway by_host(kRailwayBps, /*host_seals_trains=*/true);
   for (const bool has_gaps : {false, true}) {
-    if (has_gaps) leave_gaps_for_the_next_receipt(by_router), leave_gaps_for_the_next_receipt(by_host);
+    if (has_gaps) leave_gaps_for_the_next_ack(by_router), leave_gaps_for_the_next_ack(by_host);
     for (size_t frame_bytes = 40; frame_bytes < 1300; frame_bytes += 37)
       ASSERT_EQ(by_host.send(45, frame_bytes), by_router.send(45, frame_bytes)) << frame_bytes;
   }
   EXPECT_FALSE(by_host.from.lent.empty());
 }
 
-TEST(ATrainThatTheHostSeals, IsRepairedAndReceiptedLikeAnother) {
+TEST(ATrainThatTheHostSeals, IsRepairedAndAckedLikeAnother) {
   Railway link(kRailwayBps, /*host_seals_trains=*/true);
   Datagrams train = link.send(20);
   train.erase(train.begin() + 3);

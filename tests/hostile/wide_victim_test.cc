@@ -1,4 +1,4 @@
-// A victim of 1.8 Mbit/s whose home is the only wide way, as in the dropper's run of bench/growth.py.
+// A victim of 1.8 Mbit/s whose primary route is the only wide way, as in the dropper's run of bench/growth.py.
 #include "hostile/sketch.h"
 
 namespace tallymesh::attack {
@@ -9,9 +9,9 @@ Sketch sites_with_one_wide_way() {
   constexpr int kSites = 8;
   constexpr int kWidth = 8;
   Sketch map;
-  const auto link = [&](const std::string& from, const std::string& to, bool is_home, int spread) {
-    map.line({from, to}, fmt::format("cost: {}, delay_ms: 5, capacity_mbps: {}", is_home ? 10 : 20 + spread % 10,
-                                     is_home ? 2.5 : 0.32));
+  const auto link = [&](const std::string& from, const std::string& to, bool is_primary, int spread) {
+    map.line({from, to}, fmt::format("cost: {}, delay_ms: 5, capacity_mbps: {}", is_primary ? 10 : 20 + spread % 10,
+                                     is_primary ? 2.5 : 0.32));
   };
   const auto name = [](int site, int index) { return fmt::format("s{}-{}", site, index); };
   for (int one = 0; one < kWidth; ++one) {

@@ -1,4 +1,4 @@
-// What a link may have under way without a receipt follows its capacity and its round trip.
+// What a link may have under way without an ACK follows its capacity and its round trip.
 #include <deque>
 
 #include "hostile/two_ends.h"
@@ -6,7 +6,7 @@
 namespace tallymesh {
 namespace {
 
-// In bytes: what the link takes once its receipts have stopped, if it is offered just under its capacity.
+// In bytes: what the link takes once its ACKs have stopped, if it is offered just under its capacity.
 size_t window_of(uint64_t capacity_bps, Duration round_trip) {
   Clock clock{Instant(1h), MeshTime(1'700'000'000s)};
   End up{clock, {.id = kUpstream, .capacity_bps = capacity_bps}};

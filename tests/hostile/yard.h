@@ -17,7 +17,7 @@ class Yard {
 
   struct Node : Host, Stage {
     void send(RouterId to, Bytes bytes) override {
-      if (steps_left > 0) outbox.emplace_back(to, Buffer(bytes.begin(), bytes.end()));
+      if (steps_left > 0) send_window.emplace_back(to, Buffer(bytes.begin(), bytes.end()));
     }
     void deliver(Bytes) override {}
     void store(uint64_t number, const std::string& key, const std::string& value) override {
@@ -39,7 +39,7 @@ class Yard {
 
     RouterConfig config;
     std::optional<Router> router;
-    std::deque<std::pair<RouterId, Buffer>> outbox;
+    std::deque<std::pair<RouterId, Buffer>> send_window;
     std::vector<std::pair<RouterId, std::string>> to_say;
     Disk written;
     Disk disk;  // what has been confirmed of that
@@ -144,7 +144,7 @@ class Yard {
       node.router->on_stored(now_, *ticket);
     }
     node.router->poll(now_);
-    for (const auto& [id, bytes] : std::exchange(node.outbox, {})) {
+    for (const auto& [id, bytes] : std::exchange(node.send_window, {})) {
       const char other = static_cast<char>('a' + number(id));
       Node& to = nodes_.at(other);
       if (to.router && !to.is_paused && std::ranges::count(cut_off, name) == std::ranges::count(cut_off, other))

@@ -1,7 +1,7 @@
 // An operator that signs whatever a test asks for, the routers that it has certified, and one router's ledger.
 #pragma once
 
-#include "verdict/ledger.h"
+#include "control/ledger/ledger.h"
 
 namespace tallymesh::court {
 

@@ -9,8 +9,8 @@
 
 #include "cli/incident/scrutiny.h"
 #include "incident/court.h"
+#include "manage/namesakes.h"
 #include "operator/key_files.h"
-#include "router/namesakes.h"
 
 namespace tallymesh::court {
 namespace {

@@ -136,8 +136,9 @@ TEST_F(TheOperatorsFolder, GivesARouterThatHasLeftNeitherItsOldFNorItsPrefixes) 
   retire_key(keys(), "r2");
   run("protocol: {max_compromised: 2}\n" + star(2));
   for (const std::string name : {"r2", "r1"}) {
-    const fs::path home = replace_key(keys(), name).router_folder;
-    const auto says = wire::peek<pb::Certificate>(read_daemon_config(home / "tallyd.yaml").router.certificate).value();
+    const fs::path primary = replace_key(keys(), name).router_folder;
+    const auto says =
+        wire::peek<pb::Certificate>(read_daemon_config(primary / "tallyd.yaml").router.certificate).value();
     EXPECT_EQ(says.max_compromised(), 2);
     EXPECT_EQ(says.prefixes_size(), name == "r1" ? 1 : 0);
   }

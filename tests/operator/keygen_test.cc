@@ -40,8 +40,8 @@ class KeygenTest : public testing::Test {
     write_file(folder / "mesh.yaml", mesh);
     return keygen(folder / "mesh.yaml", folder.path());
   }
-  fs::path home(const std::string& name) const { return folder / "routers" / name; }
-  DaemonConfig config(const std::string& name) const { return read_daemon_config(home(name) / "tallyd.yaml"); }
+  fs::path primary(const std::string& name) const { return folder / "routers" / name; }
+  DaemonConfig config(const std::string& name) const { return read_daemon_config(primary(name) / "tallyd.yaml"); }
   pb::Certificate certificate(const std::string& name) const {
     return wire::peek<pb::Certificate>(config(name).router.certificate).value();
   }
@@ -50,8 +50,8 @@ class KeygenTest : public testing::Test {
     EXPECT_THAT([&] { run(absl::StrReplaceAll(kMesh, {{from, to}})); }, ThrowsMessage<BadInput>(HasSubstr(message)));
   }
   void expect_bad_config(const std::string& from, const std::string& to, const std::string& message) {
-    write_file(home("a") / "bad.yaml", absl::StrReplaceAll(read_file(home("a") / "tallyd.yaml"), {{from, to}}));
-    EXPECT_THAT([&] { read_daemon_config(home("a") / "bad.yaml"); },
+    write_file(primary("a") / "bad.yaml", absl::StrReplaceAll(read_file(primary("a") / "tallyd.yaml"), {{from, to}}));
+    EXPECT_THAT([&] { read_daemon_config(primary("a") / "bad.yaml"); },
                 ThrowsMessage<BadInput>(AllOf(HasSubstr(message), testing::ContainsRegex("bad.yaml:[0-9]+: "))));
   }
 
@@ -128,7 +128,7 @@ TEST_F(KeygenTest, RefusesPrefixesThatAreFurtherApartThanARouteHolds) {
     return routers + links;
   };
   EXPECT_THAT([&] { run(line(129)); }, ThrowsMessage<BadInput>(HasSubstr("from r1 to r129 has 129 routers")));
-  EXPECT_FALSE(fs::exists(home("r1")));
+  EXPECT_FALSE(fs::exists(primary("r1")));
   EXPECT_NO_THROW(run(line(128)));
   EXPECT_NO_THROW(run(line(129, "  - {ends: [r1, r3], cost: 1000}\n")));
 }
@@ -160,14 +160,14 @@ TEST_F(KeygenTest, ReplacingAKeySignsAPardonAndLastsThroughTheNextRun) {
 }
 
 TEST_F(KeygenTest, WritesNothingOverTheKeyOfARouterWhoseFolderWasRenamed) {
-  const std::string key = read_file(home("c") / "router.key");
-  fs::rename(home("c"), home("d"));
+  const std::string key = read_file(primary("c") / "router.key");
+  fs::rename(primary("c"), primary("d"));
   EXPECT_THAT(
       [&] {
         run(absl::StrReplaceAll(kMesh, {{"name: c", "name: d"}, {"[b, c]", "[b, d]"}}));
       },
       ThrowsMessage<BadInput>(HasSubstr("is the certificate of c")));
-  EXPECT_EQ(read_file(home("d") / "router.key"), key);
+  EXPECT_EQ(read_file(primary("d") / "router.key"), key);
 }
 
 TEST_F(KeygenTest, NamesARemovedRouterUntilItsKeyIsRetired) {
@@ -188,7 +188,7 @@ TEST_F(KeygenTest, GivesNoIdAgainThatWasGivenAndLeftSinceABackup) {
   run(with("z"));
   const uint32_t id = certificate("z").id();
   run(kMesh);
-  fs::remove_all(home("z"));  // all that is missing once the routers' certificates have been copied into the backup
+  fs::remove_all(primary("z"));  // all that is missing once the routers' certificates have been copied into the backup
   EXPECT_THAT(run(with("w")).updated, ElementsAre("c"));
   EXPECT_GT(certificate("w").id(), id);
 }
@@ -233,15 +233,15 @@ TEST_F(KeygenTest, WarnsOfJustThePrefixesThatRoutesLeaveOut) {
 }
 
 TEST_F(KeygenTest, PrivateKeysAreForTheirOwnerAndRefusedOtherwise) {
-  for (const fs::path& key : {folder / "operator.key", home("a") / "router.key"}) {
+  for (const fs::path& key : {folder / "operator.key", primary("a") / "router.key"}) {
     EXPECT_EQ(fs::status(key).permissions(), fs::perms::owner_read | fs::perms::owner_write);
   }
-  fs::permissions(home("a") / "router.key", fs::perms::group_read, fs::perm_options::add);
+  fs::permissions(primary("a") / "router.key", fs::perms::group_read, fs::perm_options::add);
   EXPECT_THAT([&] { config("a"); }, ThrowsMessage<BadInput>(HasSubstr("chmod 600")));
 }
 
 TEST_F(KeygenTest, AKeyFileInTheWrongPlaceIsNeverQuoted) {
-  const fs::path key = home("a") / "router.key";
+  const fs::path key = primary("a") / "router.key";
   EXPECT_THAT([&] { read_daemon_config(key); }, ThrowsMessage<BadInput>(Not(HasSubstr(read_file(key).substr(0, 16)))));
 }
 
@@ -316,7 +316,7 @@ TEST_F(KeygenTest, AMistakeInAConfigurationIsPointedAt) {
 }
 
 TEST_F(KeygenTest, ACertificateFromAnotherOperatorIsRefused) {
-  write_public_key(home("a") / "operator.pub", crypto::SecretKey(fresh_secret()).public_key());
+  write_public_key(primary("a") / "operator.pub", crypto::SecretKey(fresh_secret()).public_key());
   EXPECT_THAT([&] { config("a"); }, ThrowsMessage<BadInput>(HasSubstr("did not sign this certificate")));
 }
 
@@ -330,7 +330,7 @@ TEST_F(KeygenTest, RenewsNoCertificateForHavingTheDateThatEarlierReleasesGaveIt)
     pb::Certificate old = certificate(name);
     old.set_founded(1000);
     const crypto::SecretKey signer(read_private_key(folder / "operator.key"));
-    write_file(home(name) / "router.cert", wire::certify(old, signer).SerializeAsString());
+    write_file(primary(name) / "router.cert", wire::certify(old, signer).SerializeAsString());
   }
   const std::string grown =
       absl::StrReplaceAll(kMesh, {{"links:", "  - {name: d, address: 192.0.2.4}\nlinks:\n  - {ends: [c, d]}"}});
@@ -378,7 +378,7 @@ TEST_F(KeygenTest, GivesASizeToAMeshWhoseCertificatesAreOfAnEarlierVersion) {
     pb::Certificate old = certificate(name);
     old.clear_mesh_size();
     const crypto::SecretKey signer(read_private_key(folder / "operator.key"));
-    write_file(home(name) / "router.cert", wire::certify(old, signer).SerializeAsString());
+    write_file(primary(name) / "router.cert", wire::certify(old, signer).SerializeAsString());
   }
   ASSERT_THAT(run(kMesh).updated, ElementsAre("a", "b", "c"));
   EXPECT_EQ(certificate("a").mesh_size(), 3);

@@ -2,7 +2,7 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
-#include "forward/prefix_owners.h"
+#include "control/routing/prefix_owners.h"
 #include "operator/daemon_config.h"
 #include "operator/key_files.h"
 #include "operator/keygen.h"

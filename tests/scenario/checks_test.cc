@@ -232,7 +232,7 @@ TEST_F(Checks, AnExclusionMustStandForTenSeconds) {
 }
 
 // The floor from a through b to c is 417,232 bytes a second.
-TEST_F(Checks, CongestedWillDoOnlyAboveTheFloorsOfAFullLink) {
+TEST_F(Checks, CongestedWillDoOnlyAboveTheGuaranteesOfAFullLink) {
   const auto will_do = [&](TransitRow second, const std::string& cover = "congestion") {
     second.packets = 1000, second.destroyed = 100;
     attack(second);

@@ -1,9 +1,9 @@
-// Thin flooding: see link/feeds.h.
+// Thin flooding: see flood/feeds.h.
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
+#include "dataplane/count/segment.h"
 #include "sim/simulation.h"
-#include "tally/segment.h"
 #include "wire/signed.h"
 
 namespace tallymesh::sim {
@@ -59,7 +59,7 @@ class Admitter final : public Stage {
       pb::Admission says;
       says.set_router(number(router));
       says.set_generation(1);
-      says.set_until(tally::interval_of(insider.mesh_time() + 4min));
+      says.set_until(count::interval_of(insider.mesh_time() + 4min));
       *message.mutable_admissions()->add_admissions() = wire::sign(says, crypto::SecretKey(plan_.key_seed(router)));
     }
     insider.send_control(RouterId{10}, as_bytes(message.SerializeAsString()));
@@ -199,7 +199,7 @@ class Gate final : public Stage {
 };
 
 bool is_finding(const pb::Control& message) { return message.record().has_finding(); }
-bool is_muster_answer(const pb::Control& message) { return message.has_muster_answer(); }
+bool is_conviction_poll_answer(const pb::Control& message) { return message.has_muster_answer(); }
 
 TEST(ALargeFinding, ComesOverFewOfARoutersLinks) {
   constexpr int kWatched = 10;
@@ -264,27 +264,28 @@ TEST(ALargeFinding, IsAskedOfAnHonestNeighborHoweverOftenALiarOffersIt) {
 }
 
 // Returns how many answers r0 has after that time.
-size_t muster_of_r0(size_t& messages, Duration time, std::optional<RouterId> only_honest_neighbor = {}) {
+size_t conviction_poll_of_r0(size_t& messages, Duration time, std::optional<RouterId> only_honest_neighbor = {}) {
   const auto stages = [&](const scenario::Plan&, RouterId id) {
-    return std::make_unique<Gate>(is_muster_answer, messages, number(id) == 0 ? only_honest_neighbor : std::nullopt);
+    return std::make_unique<Gate>(is_conviction_poll_answer, messages,
+                                  number(id) == 0 ? only_honest_neighbor : std::nullopt);
   };
   Simulation run(dense_mesh(1, 6), {.stages = stages});
   run.run_until(2s);
-  run.router("r0")->call_muster(7);
+  run.router("r0")->call_conviction_poll(7);
   run.run_until(2s + time);
-  return run.router("r0")->muster_answers().size();
+  return run.router("r0")->conviction_poll_answers().size();
 }
 
 // Each goes twice over its author's links, and then up one tree. A flood takes about five times as many.
-TEST(AMustersAnswers, GoOnlyTowardItsCaller) {
+TEST(AConvictionPollsAnswers, GoOnlyTowardItsCaller) {
   size_t messages = 0;
-  EXPECT_EQ(muster_of_r0(messages, 3s), kDenseRouters);
+  EXPECT_EQ(conviction_poll_of_r0(messages, 3s), kDenseRouters);
   EXPECT_LE(messages, 3 * kDenseRouters * kDenseRouters);
 }
 
-TEST(AMustersAnswers, AllReachACallerWithOneHonestNeighborInEightWithinTwoSeconds) {
+TEST(AConvictionPollsAnswers, AllReachACallerWithOneHonestNeighborInEightWithinTwoSeconds) {
   size_t messages = 0;
-  EXPECT_EQ(muster_of_r0(messages, 2s, RouterId{8}), kDenseRouters);
+  EXPECT_EQ(conviction_poll_of_r0(messages, 2s, RouterId{8}), kDenseRouters);
 }
 
 }  // namespace

@@ -78,7 +78,7 @@ scenario::Scenario five_streams(const std::string& rest) {
   return map.with(fmt::format("traffic: {{pps_per_router: 0, streams: [{}]}}\n{}", fmt::join(streams, ", "), rest));
 }
 
-TEST(ExaminationsThatAFaultBegan, DoNotKeepALiarFromBeingNamed) {
+TEST(CopyTestsThatAFaultBegan, DoNotKeepALiarFromBeingNamed) {
   Simulation run(five_streams(R"(duration_s: 35
 protocol: {k: 1, max_compromised: 2, dead_time_ms: 2000}
 events:

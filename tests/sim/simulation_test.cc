@@ -90,7 +90,7 @@ TEST(Simulation, ASiteThatRestartsCutOffDoesNotWaitLongForItsSilentNeighbours) {
 
 TEST(Simulation, ARouterWithACustomStageCountsAsCompromised) {
   struct Dropper : Stage {
-    bool on_transit(Insider&, const wire::Packet& packet) override { return packet.stamp.sequence % 10 != 0; }
+    bool on_transit(Insider&, const wire::Packet& packet) override { return packet.header.sequence % 10 != 0; }
   };
   const auto in_b = [](const scenario::Plan&, RouterId router) {
     return router == scenario::kB ? std::make_unique<Dropper>() : nullptr;

@@ -107,7 +107,7 @@ TEST(Import, WhatADirectedMapLosesIsNotedWhicheverWayItIsDrawn) {
   }
 }
 
-TEST(Import, TheLowerCapacityStandsThoughTheOtherDirectionIsDearer) {
+TEST(Import, TheLowerCapacityStandsThoughTheOtherDirectionIsCostlier) {
   for (const auto& [there, back] : {std::pair("ab", "ba"), std::pair("ba", "ab")}) {
     const auto [map, notes] = import_map(directed_pair({arrow(there, 1, 1e9), arrow(back, 5, 1e10)}));
     EXPECT_EQ(link(map, "a", "b").cost, 5);

@@ -3,15 +3,15 @@
 #include <sodium.h>
 
 #include "crypto/ghash.h"
+#include "dataplane/count/packet_log.h"
 #include "sha256.h"
-#include "tally/packet_log.h"
 #include "wire/pair_key.h"
 
 namespace tallymesh::bench {
 namespace {
 
 constexpr size_t kHeader = wire::packet_overhead(6);
-constexpr size_t kStamp = kHeader - wire::kPacketTagSize;
+constexpr size_t kRouteHeader = kHeader - wire::kPacketTagSize;
 constexpr crypto::Secret kKey{1, 2, 3};
 
 template <typename Hash>
@@ -30,10 +30,10 @@ crypto::Digest blake2b(Bytes frame) {
   return digest;
 }
 
-// Of the stamp and of the whole packet, as tally::PacketLog takes them.
+// Of the route header and of the whole packet, as count::PacketLog takes them.
 void log_fingerprints(benchmark::State& state) {
   time(state, [hash = crypto::PrivateHash(kKey)](Bytes frame) {
-    return std::pair(hash(frame.first(kStamp)), hash(frame.subspan(kStamp)));
+    return std::pair(hash(frame.first(kRouteHeader)), hash(frame.subspan(kRouteHeader)));
   });
 }
 
@@ -49,7 +49,7 @@ void ghash_own(benchmark::State& state) {
 void aes_gcm_seal(benchmark::State& state) {
   Buffer out(state.range(0));
   time(state, [&, gcm = crypto::Gcm(kKey)](Bytes frame) {
-    return gcm.seal({}, frame.first(kStamp), frame.subspan(kHeader), out.data());
+    return gcm.seal({}, frame.first(kRouteHeader), frame.subspan(kHeader), out.data());
   });
 }
 
@@ -60,13 +60,13 @@ struct FilledLog {
   }
   wire::Packet packet(uint32_t sequence) {
     frame.clear();
-    wire::Stamp::put(frame, {RouterId{1}, RouterId{2}}, {}, sequence, wire::stamp_time(clock.mesh()));
+    wire::RouteHeader::put(frame, {RouterId{1}, RouterId{2}}, {}, sequence, wire::header_time(clock.mesh()));
     frame.resize(frame.size() + wire::kPacketTagSize + 64);
     return wire::Packet::parse(frame).value();
   }
 
   Clock clock{Instant(1h), MeshTime(24h)};
-  tally::PacketLog log{clock, kKey, 8s};
+  count::PacketLog log{clock, kKey, 8s};
   Buffer frame;
 };
 
@@ -79,7 +79,7 @@ void log_search(benchmark::State& state) {
   FilledLog filled(state.range(0));
   uint32_t sequence = 0;
   for ([[maybe_unused]] auto pass : state) {
-    benchmark::DoNotOptimize(filled.log.account(RouterId{1}, filled.packet(sequence++).stamp));
+    benchmark::DoNotOptimize(filled.log.account(RouterId{1}, filled.packet(sequence++).header));
   }
 }
 

@@ -25,7 +25,7 @@ class Attack final : public Stage {
     if (options_.harm == Harm::kAlter) {
       Buffer altered(packet.bytes.begin(), packet.bytes.end());
       altered.back() ^= 1;
-      insider.send_frame(packet.stamp.route.egress(), altered);
+      insider.send_frame(packet.header.route.egress(), altered);
     }
     return false;
   }

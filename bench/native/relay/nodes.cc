@@ -3,7 +3,7 @@
 #include <fmt/core.h>
 
 #include "daemon/daemon.h"
-#include "daemon/udp_socket.h"
+#include "daemon/net/udp_socket.h"
 #include "operator/authority.h"
 #include "relay/attack.h"
 #include "wire/datagram.h"
@@ -74,9 +74,9 @@ class BareNode final : public Node {
       : place_(place),
         first_hop_(place.neighbors().front()),
         socket_(place.endpoints[place.index], place.options.datagram_bytes, true),
-        turns_(io_, place.batch(), [this] { return turn(); }),
+        timer_(io_, place.batch(), [this] { return turn(); }),
         filling_(place.endpoints.size()) {
-    turns_.wake_on(socket_.descriptor());
+    timer_.wake_on(socket_.descriptor());
   }
 
   void run() override { io_.run(); }
@@ -113,7 +113,7 @@ class BareNode final : public Node {
   asio::io_context io_{1};
   UdpSocket socket_;
   UdpSocket::Arrivals arrivals_{socket_};
-  Turns turns_;
+  LoopTimer timer_;
   std::vector<Buffer> filling_;  // a datagram for each node
 };
 

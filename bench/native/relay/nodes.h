@@ -29,7 +29,7 @@ class Node {
 // tallyd's own Daemon. At the relay nothing wraps it, unless it is to attack.
 std::unique_ptr<Node> make_router(const Place& place, const std::filesystem::path& folder);
 
-// The same socket, turns and shared datagrams, and nothing else: no stamp, tag, receipt, queue or log.
+// The same socket, turns and shared datagrams, and nothing else: no route header, tag, ACK, queue or log.
 std::unique_ptr<Node> make_bare(const Place& place);
 
 }  // namespace tallymesh::bench

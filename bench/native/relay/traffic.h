@@ -4,7 +4,7 @@
 #include <atomic>
 
 #include "base/codec.h"
-#include "daemon/turns.h"
+#include "daemon/loop/loop_timer.h"
 
 namespace tallymesh::bench {
 

@@ -55,7 +55,7 @@ class DigestScheme final : public Scheme {
 
   void carry(Bytes payload, Fate fate) override {
     frame_.clear();
-    wire::Stamp::put(frame_, route_, {}, sequence_++, {});
+    wire::RouteHeader::put(frame_, route_, {}, sequence_++, {});
     put(frame_, crypto::Gcm::Tag{});
     append(frame_, payload);
     const wire::Packet packet = wire::Packet::parse(frame_).value();
@@ -90,7 +90,7 @@ class DigestScheme final : public Scheme {
       // Even with sums, the first router must be able to check that noted packets are ones that it sent.
       if (summary_ != Summary::kKeyedSum || segment.first == at) end.fingerprints.push_back(fingerprint);
       if (summary_ == Summary::kSketch)
-        end.kept.push_back({packet.stamp.sequence, load<CustomerId>(packet.payload.data())});
+        end.kept.push_back({packet.header.sequence, load<CustomerId>(packet.payload.data())});
     }
   }
 

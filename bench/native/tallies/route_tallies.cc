@@ -1,6 +1,6 @@
 // src/core/audit's logs, tallies, reports and loss notes, called as forward::Forwarder calls them but without the
 // links.
-#include "audit/auditor.h"
+#include "control/audit/auditor.h"
 #include "operator/authority.h"
 #include "tallies/scheme.h"
 
@@ -33,9 +33,9 @@ struct Node final : link::Listener, verdict::Ledger::Listener {
         notes(context) {}
 
   void transmit(RouterId, Bytes) override {}
-  void on_frame(RouterId, Bytes, const wire::Marks&) override {}
-  void on_overflow(Bytes, const wire::Marks&) override {}
-  void on_given_up(Bytes, const wire::Marks&) override {}
+  void on_frame(RouterId, Bytes, const wire::FrameMetadata&) override {}
+  void on_overflow(Bytes, const wire::FrameMetadata&) override {}
+  void on_given_up(Bytes, const wire::FrameMetadata&) override {}
   void on_session_opened(RouterId, bool) override {}
   void on_link_up(RouterId) override {}
   void on_link_down(RouterId, std::string_view) override {}
@@ -51,12 +51,12 @@ struct Node final : link::Listener, verdict::Ledger::Listener {
   Counters counters;
   link::Links links;
   verdict::Ledger ledger;
-  tally::Context context;
-  tally::PacketLog log;
-  tally::LossNotes notes;
+  count::Context context;
+  count::PacketLog log;
+  count::LossNotes notes;
 };
 
-class RouteTallies final : public Scheme, tally::IngressTallies::Listener, tally::Observer {
+class RouteTallies final : public Scheme, count::SentRuns::Listener, count::Observer {
  public:
   explicit RouteTallies(uint64_t capacity_bps)
       : nodes_(make_nodes(capacity_bps)),
@@ -74,8 +74,8 @@ class RouteTallies final : public Scheme, tally::IngressTallies::Listener, tally
     const wire::Packet packet = wire::Packet::parse(frame_).value();
     for (size_t at = 0; at <= kMiddle; ++at) nodes_[at]->log.took(kRoute[at == 0 ? 0 : at - 1], packet);
     if (fate == Fate::kOverflows) {
-      nodes_[kMiddle]->log.lost(kRoute[kMiddle - 1], packet, tally::PacketLog::Fate::kOverflow);
-      nodes_[kMiddle]->notes.on_overflow(packet.stamp);
+      nodes_[kMiddle]->log.lost(kRoute[kMiddle - 1], packet, count::PacketLog::Fate::kOverflow);
+      nodes_[kMiddle]->notes.on_overflow(packet.header);
     }
     pass_middle(packet, fate, [&](const wire::Packet& passed) { arrive(passed); });
   }
@@ -84,7 +84,7 @@ class RouteTallies final : public Scheme, tally::IngressTallies::Listener, tally
     clock_.advance(kStart + now);
     if (!polls_.due(clock_.now())) return;
     egress_.poll();
-    for ([[maybe_unused]] const auto& marker : ingress_.poll()) {
+    for ([[maybe_unused]] const auto& probe : ingress_.poll()) {
       costs.bytes += (kRouters - 1) * wire::packet_overhead(kRouters);
       carry({}, Fate::kArrives);
     }
@@ -108,7 +108,7 @@ class RouteTallies final : public Scheme, tally::IngressTallies::Listener, tally
     fullness_.add(clock_.now(), packet.bytes.size());
     for (size_t at = kMiddle + 1; at < kRouters; ++at) nodes_[at]->log.took(kRoute[at - 1], packet);
     if (nodes_.back()->context.keys.key_for(kRoute[0])->open(packet, opened_, boot_) == wire::Sealed::kForged) {
-      egress_.on_forged(packet.stamp);
+      egress_.on_forged(packet.header);
     } else {
       egress_.on_packet(packet, 0s);
     }
@@ -123,14 +123,14 @@ class RouteTallies final : public Scheme, tally::IngressTallies::Listener, tally
     ingress_.on_report(wire::Report::parse(frame).value());
   }
 
-  void on_damage(const Route&, const tally::Damage& damage) override {
-    using Kind = tally::Damage::Kind;
+  void on_damage(const Route&, const count::Damage& damage) override {
+    using Kind = count::Damage::Kind;
     Findings::Harm& harm = findings.harm[damage.sender.customer];
     (damage.kind == Kind::kDropped   ? harm.dropped
      : damage.kind == Kind::kAltered ? harm.altered
                                      : harm.invented) += damage.count;
   }
-  void on_outcomes(const Route&, std::span<const tally::Outcome>) override {}
+  void on_outcomes(const Route&, std::span<const count::Outcome>) override {}
   void on_report(const Route&, std::span<const wire::Note>) override {}
   void on_link_failure(const Route&, size_t) override {}
   void on_disorder(const Route&, std::string_view, bool) override {}
@@ -138,8 +138,8 @@ class RouteTallies final : public Scheme, tally::IngressTallies::Listener, tally
   Clock clock_{kStart, MeshTime(24h)};
   routing::Topology topology_;
   std::vector<std::unique_ptr<Node>> nodes_;
-  tally::IngressTallies ingress_;
-  tally::EgressTallies egress_;
+  count::SentRuns ingress_;
+  count::ReceivedRuns egress_;
   link::FullnessMeter& fullness_;  // a session would feed it
   Ticker polls_{40ms};
   Buffer frame_;

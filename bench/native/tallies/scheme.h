@@ -58,9 +58,9 @@ void pass_middle(const wire::Packet& packet, Fate fate, Visit visit) {
   if (fate == Fate::kArrives || fate == Fate::kEchoed) visit(packet);
   if (fate == Fate::kArrives || fate == Fate::kOverflows || fate == Fate::kDropped) return;
   Buffer frame;
-  const wire::Stamp& stamp = packet.stamp;
-  wire::Stamp::put(frame, stamp.route.copy(), stamp.run, stamp.sequence + (fate == Fate::kReplaced ? 7 : 0),
-                   stamp.time);
+  const wire::RouteHeader& header = packet.header;
+  wire::RouteHeader::put(frame, header.route.copy(), header.run, header.sequence + (fate == Fate::kReplaced ? 7 : 0),
+                         header.time);
   append(frame, packet.tag);
   append(frame, packet.payload);
   frame.back() ^= 1;

@@ -8,7 +8,7 @@
 
 #include <cstdio>
 
-#include "daemon/tun.h"
+#include "daemon/net/tun.h"
 
 namespace tallymesh::bench {
 namespace {

@@ -6,10 +6,10 @@
 #include <algorithm>
 #include <set>
 
+#include "control/ledger/evidence.h"
 #include "operator/bad_input.h"
 #include "operator/files.h"
 #include "operator/workers.h"
-#include "verdict/evidence.h"
 
 namespace tallymesh::incident {
 namespace {

@@ -11,9 +11,9 @@
 
 #include "cli/incident/keys.h"
 #include "cli/incident/support.h"
+#include "control/ledger/excluded_set.h"
 #include "operator/evidence_file.h"
 #include "operator/json.h"
-#include "verdict/excluded_set.h"
 #include "wire/messages.pb.h"
 
 namespace tallymesh::incident {

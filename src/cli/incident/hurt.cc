@@ -112,7 +112,7 @@ bool is_anothers(const pb::Harm& harm, const Names& part, const Names& others) {
   return overlap(found, others) && !overlap(found, part);
 }
 
-// A liar that confirms receipt of what an accomplice has dropped moves the contradiction beyond both. These are the
+// A liar that confirms arrival of what an accomplice has dropped moves the contradiction beyond both. These are the
 // routers that it can so have lied for.
 Names routers_covered_by(const Names& part, const pb::Harm& harm) {
   const Names place = names_of(harm.proven_at());

@@ -23,27 +23,27 @@ double steps_since(const pb::Date& date, const pb::Spell& spell) {
 }
 
 // The events are all that a finished run has left, and all that tells of `congested`.
-std::map<Incident, Holding> holdings_of(const Account& account) {
-  std::map<Incident, Holding> holdings;
+std::map<Incident, Holding> query_answers_of(const Account& account) {
+  std::map<Incident, Holding> query_answers;
   for (const auto& [t, event] : account.events) {
     const Incident incident(event.id(), keys_in(event));
-    const auto held = holdings.find(incident);
-    const bool holds = held != holdings.end() && !held->second.until;
+    const auto held = query_answers.find(incident);
+    const bool holds = held != query_answers.end() && !held->second.until;
     const double from = event.epoch() > 0 ? std::min<double>(t, event.epoch()) : t;
-    if (event.event() == "excluded" && !holds) holdings[incident] = {&event, from};
+    if (event.event() == "excluded" && !holds) query_answers[incident] = {&event, from};
     if (event.event() != "readmitted" || !holds) continue;
     held->second.until = t;
     held->second.pardoned = names_of(event.pardoned());
   }
   for (const pb::Spell& spell : account.spells) {
     const pb::Event& says = spell.says();
-    Holding& holding = holdings[{says.id(), keys_in(says)}];
+    Holding& holding = query_answers[{says.id(), keys_in(says)}];
     holding = {&says, spell.from().at(), std::nullopt, names_of(says.pardoned()), {steps_since(spell.from(), spell)}};
     if (spell.until().at() == kEndUnknown) continue;
     holding.until = spell.until().at();
     holding.steps.since_end = steps_since(spell.until(), spell);
   }
-  return holdings;
+  return query_answers;
 }
 
 // By id. A router that is cut off may hold blame for an earlier key, and a liar for any: so the evidence decides.
@@ -83,7 +83,7 @@ struct Reports {
   uint32_t remaining_by_its_ends_s = 0;  // its author is one of those, and alone knows if it has been prolonged
   std::vector<double> began;
   std::vector<double> ended;
-  std::vector<Holding> holdings;
+  std::vector<Holding> query_answers;
   std::vector<double> epochs;  // of those that hold it, and were not asked for its date
 };
 
@@ -95,11 +95,11 @@ Reports::Version version_of(const Account& account, const Cause& cause) {
 
 void add_reports(std::map<Incident, Reports>& all, const Account& account,
                  const std::map<std::string, Keys>& in_force) {
-  const std::map<Incident, Holding> holdings = holdings_of(account);
-  for (const auto& [incident, holding] : holdings) {
+  const std::map<Incident, Holding> query_answers = query_answers_of(account);
+  for (const auto& [incident, holding] : query_answers) {
     Reports& reports = all[incident];
     reports.remembered.push_back(version_of(account, *holding.cause));
-    reports.holdings.push_back(holding);
+    reports.query_answers.push_back(holding);
     reports.began.push_back(holding.from);
     reports.ended.push_back(holding.until.value_or(kEndUnknown));
   }
@@ -109,7 +109,7 @@ void add_reports(std::map<Incident, Reports>& all, const Account& account,
     Reports& reports = all[incident];
     reports.held.push_back(version_of(account, exclusion));
     const bool is_of_other_keys = !incident.second.empty() && keys_in(exclusion) != incident.second;
-    if (!holdings.contains(incident) && !is_of_other_keys) reports.epochs.push_back(exclusion.epoch());
+    if (!query_answers.contains(incident) && !is_of_other_keys) reports.epochs.push_back(exclusion.epoch());
     if (!exclusion.has_remaining_s()) continue;
     reports.remaining_s.push_back(exclusion.remaining_s());
     if (std::ranges::count(exclusion.routers(), account.name) > 0)
@@ -155,9 +155,9 @@ Story story_of(const std::string& id, Reports reports, size_t liars) {
       reports.began.size() <= 2 * liars && std::max(story.from - all.first, all.second - story.spread) > kDatesAgree)
     story.disputed_dates = all;
   if (reports.held.empty()) story.until = range_of(reports.ended, liars).second;
-  if (reports.holdings.empty()) return story;
-  story.steps = commonest(reports.holdings, &Holding::steps).steps;
-  if (story.until) story.pardoned = commonest(reports.holdings, &Holding::pardoned).pardoned;
+  if (reports.query_answers.empty()) return story;
+  story.steps = commonest(reports.query_answers, &Holding::steps).steps;
+  if (story.until) story.pardoned = commonest(reports.query_answers, &Holding::pardoned).pardoned;
   std::erase_if(story.pardoned, [&](const std::string& router) { return !story.names(router); });
   return story;
 }

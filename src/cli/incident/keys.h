@@ -5,7 +5,7 @@
 #include <map>
 #include <string>
 
-#include "verdict/record.h"
+#include "control/ledger/record.h"
 
 namespace tallymesh::incident {
 

@@ -1,4 +1,4 @@
-// The convictions that have fallen at some router without the operator having named them: see verdict/lapses.h. Only
+// The convictions that have fallen at some router without the operator having named them: see ledger/lapses.h. Only
 // the routers that held one know of it, and nobody signs that. So each is shown as those routers' word, and is no
 // blame.
 #pragma once

@@ -118,11 +118,11 @@ class Roll {
   }
 
   uint64_t call() const { return call_; }
-  // For another tool's muster to end, and for a router's allowance to have room for one more.
+  // For another tool's conviction poll to end, and for a router's allowance to have room for one more.
   std::chrono::seconds longest_wait() const {
     const std::scoped_lock lock(mutex_);
     const double routers = certificates_.empty() ? 0 : certificates_.rbegin()->first + 1;
-    return std::chrono::ceil<std::chrono::seconds>(limits::kLongestMuster +
+    return std::chrono::ceil<std::chrono::seconds>(limits::kLongestConvictionPoll +
                                                    routers / limits::kAdvertisementsPerSecond * 1s);
   }
   Routers answered() const {
@@ -228,19 +228,19 @@ void ask_for_certificates(const Mesh& routers, Roll& roll) {
 }
 
 // For as long as answers are missing, and new ones keep coming. False if the router had no turn for it.
-bool muster(const Contact& router, Roll& roll, bool may_wait) {
+bool conviction_poll(const Contact& router, Roll& roll, bool may_wait) {
   const auto began = steady_clock::now();
   auto called = began;
   auto last_news = began;
   size_t answers = 0;
   bool has_told = false;
-  while (!roll.missing().empty() &&
-         steady_clock::now() < std::min(called + limits::kLongestMuster, last_news + limits::kRollCallTime)) {
+  while (!roll.missing().empty() && steady_clock::now() < std::min(called + limits::kLongestConvictionPoll,
+                                                                   last_news + limits::kSyncBarrierTime)) {
     const Json reply = router.client.call({{"command", "muster"}, {"call", roll.call()}});
     if (reply.value("wait", false)) {
       called = last_news = steady_clock::now();
       if (!may_wait || called > began + roll.longest_wait()) return false;
-      if (called > began + limits::kRollCallTime && !std::exchange(has_told, true)) {
+      if (called > began + limits::kSyncBarrierTime && !std::exchange(has_told, true)) {
         fmt::print(
             stderr,
             "tally: {} has just polled the mesh; waiting up to {} s until it may again. Another router need not wait\n",
@@ -304,8 +304,8 @@ Routers routers_of_mesh(const Mesh& mesh, const Accounts& accounts) {
   return names;
 }
 
-// Each muster is work for the whole mesh. So f + 1 routers call one, of which one is correct, and then only those that
-// are cut off from them. In a large mesh one of them tries alone first.
+// Each conviction poll is work for the whole mesh. So f + 1 routers call one, of which one is correct, and then only
+// those that are cut off from them. In a large mesh one of them tries alone first.
 Names out_of_touch(const Mesh& mesh, const Accounts& accounts, const verdict::Records& pardons,
                    const Routers& suspects) {
   constexpr size_t kFewAnswers = 1000;  // that one link may bring in a second
@@ -321,7 +321,7 @@ Names out_of_touch(const Mesh& mesh, const Accounts& accounts, const verdict::Re
     if (roll.missing().empty()) break;
     const auto call = [&](const Names& routers) {
       const Answers all = mesh.only(routers).ask(
-          [&](const Contact& router) { return Json(muster(router, roll, /*may_wait=*/routers == few)); });
+          [&](const Contact& router) { return Json(conviction_poll(router, roll, /*may_wait=*/routers == few)); });
       for (const auto& [router, had_turn] : all.answers) {
         if (!had_turn.get<bool>()) busy.push_back(router);
       }

@@ -1,5 +1,5 @@
 // Whether the routers that were heard can speak for the whole mesh. Behind a partition, a pause or a liar there may be
-// convictions that none of them tells of. So the others must sign which they hold now: see router/muster.h.
+// convictions that none of them tells of. So the others must sign which they hold now: see manage/conviction_poll.h.
 #pragma once
 
 #include <set>

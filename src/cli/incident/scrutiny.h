@@ -5,8 +5,8 @@
 #include <mutex>
 
 #include "cli/incident/accounts.h"
+#include "control/ledger/excluded_set.h"
 #include "operator/control_client.h"
-#include "verdict/excluded_set.h"
 
 namespace tallymesh::incident {
 

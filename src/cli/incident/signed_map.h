@@ -6,8 +6,8 @@
 #include <mutex>
 
 #include "cli/incident/accounts.h"
+#include "control/routing/topology.h"
 #include "operator/control_client.h"
-#include "routing/topology.h"
 
 namespace tallymesh::incident {
 

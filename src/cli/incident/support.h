@@ -1,6 +1,6 @@
 // Who has signed for an answer, and as of when. A router that is asked may lie, be cut off, or have stood still without
-// knowing it. So what a tool shows as fact needs the fresh signatures of more than f routers: see router/canvass.h.
-// That nothing is missing from it takes most of the mesh: see quorum.h.
+// knowing it. So what a tool shows as fact needs the fresh signatures of more than f routers: see
+// manage/signed_queries.h. That nothing is missing from it takes most of the mesh: see quorum.h.
 #pragma once
 
 #include <map>

@@ -73,7 +73,7 @@ struct Direction {
   size_t links = 0;
 };
 
-// The dearer, with the lower of the capacities that are known.
+// The costlier, with the lower of the capacities that are known.
 Link worse_of(const Link& there, const Link& back) {
   const auto thinness = [](const Link& link) { return std::tuple(link.capacity_bps > 0, -link.capacity_bps); };
   const Link& thinner = thinness(back) > thinness(there) ? back : there;

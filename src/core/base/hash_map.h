@@ -36,7 +36,7 @@ class HashMap : private absl::flat_hash_map<Key, Value> {
     return Base::find(key);
   }
   // See base/prefetch.h.
-  [[gnu::flatten]] void expect(const Key& key) const {
+  [[gnu::flatten]] void prefetch(const Key& key) const {
     Base::prefetch(key);
     asm volatile("");  // as there
   }

@@ -12,9 +12,9 @@ namespace tallymesh {
 inline double faded(Duration age, Duration half_life) { return std::exp2(-seconds(age) / seconds(half_life)); }
 
 // A token bucket: the bound on a peer's claim to our work.
-class Budget {
+class TokenBucket {
  public:
-  Budget(double per_second, double burst) : per_second_(per_second), burst_(burst), tokens_(burst) {}
+  TokenBucket(double per_second, double burst) : per_second_(per_second), burst_(burst), tokens_(burst) {}
 
   bool has_room(Instant now) {
     tokens_ = std::min(burst_, tokens_ + per_second_ * seconds(now - filled_));
@@ -27,7 +27,7 @@ class Budget {
   void spend(double tokens) { tokens_ -= tokens; }
 
   // Takes over the rate and the burst, but not what is in hand.
-  void resize_as(const Budget& other) {
+  void resize_as(const TokenBucket& other) {
     per_second_ = other.per_second_;
     burst_ = other.burst_;
   }

@@ -1,6 +1,6 @@
 // A router that shares its core begins each turn with cold caches, and then waits for memory for longer than it works.
 // A load that misses takes some 200 ns, and a dozen at once hardly longer. So packets are taken in batches, and
-// functions named expect() ask for what the next few will need. Those change nothing: see forward/lookahead.cc.
+// functions named prefetch() ask for what the next few will need. Those change nothing: see forward/lookahead.cc.
 #pragma once
 
 #include <algorithm>
@@ -20,7 +20,7 @@ inline void prefetch_line(const void* base, size_t offset = 0) {
 }
 
 // How often it loops must not depend on the address, or that branch would be mispredicted at every other call.
-inline void prefetch(const void* first, size_t bytes) {
+inline void prefetch_memory(const void* first, size_t bytes) {
 #pragma GCC unroll 8
   for (size_t offset = 0; offset < bytes; offset += kCacheLine) prefetch_line(first, offset);
   if (bytes > 1) prefetch_line(first, bytes - 1);
@@ -38,8 +38,8 @@ inline size_t bytes_between(const void* first, const void* last) {
 }
 
 template <typename T>
-void prefetch(const T& object) {
-  prefetch(&object, sizeof object);
+void prefetch_memory(const T& object) {
+  prefetch_memory(&object, sizeof object);
 }
 
 // Takes each item through the steps. Each step runs a few items ahead of the next, so what it has asked for comes while

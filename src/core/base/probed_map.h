@@ -16,8 +16,8 @@ template <typename Key, typename Value, typename Hash>
 class ProbedMap {
  public:
   // See base/prefetch.h.
-  void expect(const Key& key) const {
-    if (!slots_.empty()) prefetch(&slots_[home_of(key)], std::min(2 * sizeof(Slot), kCacheLine));
+  void prefetch(const Key& key) const {
+    if (!slots_.empty()) prefetch_memory(&slots_[primary_of(key)], std::min(2 * sizeof(Slot), kCacheLine));
   }
   // Null if it is not there.
   const Value* find(const Key& key) const {
@@ -36,7 +36,7 @@ class ProbedMap {
     if (!find(key)) return;
     size_t gap = place_of(key);
     for (size_t at = wrapped(gap + 1); slots_[at]; at = wrapped(at + 1)) {
-      if (wrapped(at - home_of(slots_[at]->first)) >= wrapped(at - gap))
+      if (wrapped(at - primary_of(slots_[at]->first)) >= wrapped(at - gap))
         slots_[std::exchange(gap, at)] = std::move(slots_[at]);
     }
     slots_[gap].reset();
@@ -47,10 +47,10 @@ class ProbedMap {
   using Slot = std::optional<std::pair<Key, Value>>;
 
   size_t wrapped(size_t place) const { return place & ((size_t{1} << bits_) - 1); }
-  size_t home_of(const Key& key) const { return Hash()(key) >> (64 - bits_); }
+  size_t primary_of(const Key& key) const { return Hash()(key) >> (64 - bits_); }
   // A free one if it is not there.
   size_t place_of(const Key& key) const {
-    size_t at = home_of(key);
+    size_t at = primary_of(key);
     while (slots_[at] && !(slots_[at]->first == key)) at = wrapped(at + 1);
     return at;
   }

@@ -31,13 +31,13 @@ class Ring {
   const T& front() const { return (*this)[0]; }
   T& back() { return (*this)[size_ - 1]; }
   // Fetches ahead for push_back.
-  void expect() const {
-    if (size_ < slots_.size()) prefetch((*this)[size_]);
+  void prefetch() const {
+    if (size_ < slots_.size()) prefetch_memory((*this)[size_]);
   }
   // And for reading so many from the front.
-  void expect_front(size_t count) const {
+  void prefetch_front(size_t count) const {
     for (size_t at = 0; at < std::min(count, size_); at += std::max<size_t>(1, kCacheLine / sizeof(T)))
-      prefetch((*this)[at]);
+      prefetch_memory((*this)[at]);
   }
   size_t size() const { return size_; }
   bool empty() const { return size_ == 0; }

@@ -44,7 +44,7 @@ void prefetch_powers(const gcm_key_data& key, size_t bytes) {
   const Bytes powers =
       is_library_wide() ? Bytes(layouts.vaes_avx512.shifted_hkey) : Bytes(layouts.avx2_avx512.shifted_hkey);
   const Bytes needed = powers.last(std::min(bytes + 16, powers.size()));
-  prefetch(needed.data(), needed.size());
+  prefetch_memory(needed.data(), needed.size());
 }
 
 }  // namespace
@@ -72,8 +72,8 @@ UniversalHash::UniversalHash(const Secret& key, Code code) : code_(code) {
   key_ = std::move(expanded);
 }
 
-void UniversalHash::expect(size_t bytes) const {
-  code_ == Code::kOwn ? static_cast<const Ghash*>(key_.get())->expect(bytes)
+void UniversalHash::prefetch(size_t bytes) const {
+  code_ == Code::kOwn ? static_cast<const Ghash*>(key_.get())->prefetch(bytes)
                       : prefetch_powers(*static_cast<const gcm_key_data*>(key_.get()), bytes);
 }
 
@@ -129,9 +129,9 @@ bool Gcm::open(const Nonce& nonce, Bytes header, Bytes ciphertext, Bytes tag, ui
   return same(expected, tag);
 }
 
-void Gcm::expect(size_t bytes) const {
+void Gcm::prefetch(size_t bytes) const {
   constexpr size_t kRoundKeys = 11 * 16;
-  prefetch(key_->expanded_keys, kRoundKeys);
+  prefetch_memory(key_->expanded_keys, kRoundKeys);
   prefetch_powers(*key_, bytes);
 }
 

@@ -28,7 +28,7 @@ class UniversalHash {
   // GHASH pads with zeros, so the caller must bind the lengths. `before` continues an earlier hash.
   Value operator()(Bytes bytes, Value before = {}) const;
   // See base/prefetch.h.
-  void expect(size_t bytes) const;
+  void prefetch(size_t bytes) const;
   bool is_copy_of(const UniversalHash& other) const { return key_ == other.key_; }
 
  private:
@@ -82,7 +82,7 @@ class Gcm {
   // If this fails, what it has written must not be used.
   bool open(const Nonce& nonce, Bytes header, Bytes ciphertext, Bytes tag, uint8_t* out) const;
   // Fetches ahead as much of the key as a text of this length needs.
-  void expect(size_t bytes) const;
+  void prefetch(size_t bytes) const;
   bool is_copy_of(const Gcm& other) const { return key_ == other.key_; }
 
  private:

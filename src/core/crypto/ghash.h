@@ -19,9 +19,9 @@ class Ghash {
   explicit Ghash(const Secret& key);
 
   Value operator()(Bytes bytes, Value before) const;
-  void expect(size_t bytes) const {
+  void prefetch(size_t bytes) const {
     const auto needed = std::span(powers_).last(std::min(bytes / sizeof(Value) + 1, kPowers));
-    prefetch(needed.data(), needed.size_bytes());
+    prefetch_memory(needed.data(), needed.size_bytes());
   }
 
  private:

@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "forward/forwarder.h"
+#include "dataplane/forward/forwarder.h"
 
 namespace tallymesh {
 namespace {
@@ -57,8 +57,8 @@ std::string check_terms(const RouterConfig& config) {
     return fmt::format("the interval must be from {} to {} seconds", seconds(limits::kReportSlack / 2),
                        seconds(limits::kLongestInterval));
   }
-  if (config.dead_time < limits::kReceiptDelay || config.dead_time > limits::kLongestDeadTime) {
-    return fmt::format("the dead time must be from {} to 2000 ms", limits::kReceiptDelay / 1ms);
+  if (config.dead_time < limits::kAckDelay || config.dead_time > limits::kLongestDeadTime) {
+    return fmt::format("the dead time must be from {} to 2000 ms", limits::kAckDelay / 1ms);
   }
   return check_certificate(config);
 }

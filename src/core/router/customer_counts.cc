@@ -5,10 +5,11 @@ namespace tallymesh {
 namespace {
 
 // Only a loss that could be anywhere on its route is traced.
-audit::Places traced_places(const audit::Inquest& inquest, const tally::LossCounts::Key& key) {
+audit::Places traced_places(const audit::Investigation& investigation, const count::LossCounts::Key& key) {
   const auto& [customer, cause, route] = key;
-  if (cause == pb::Loss::UNEXPLAINED) return inquest.harm().places_of(route, customer, tally::Cause::kUnexplained);
-  if (cause == pb::Loss::ALTERED) return inquest.harm().places_of(route, customer, tally::Cause::kForgery);
+  if (cause == pb::Loss::UNEXPLAINED)
+    return investigation.harm().places_of(route, customer, count::Cause::kUnexplained);
+  if (cause == pb::Loss::ALTERED) return investigation.harm().places_of(route, customer, count::Cause::kForgery);
   return {};
 }
 
@@ -38,7 +39,7 @@ MeshTime Router::mesh_time(Instant at) const { return parts_->clock.mesh_of(at);
 pb::CustomerCounts Router::take_customer_counts() {
   const routing::Topology& topology = parts_->topology;
   const forward::Customers::Sent sent = parts_->customers.take_sent();
-  tally::LossCounts taken = std::exchange(parts_->auditor.ingress.losses(), {});
+  count::LossCounts taken = std::exchange(parts_->auditor.ingress.losses(), {});
   taken.gather();
   pb::CustomerCounts counts;
   for (const auto& [customer, packets] : sent.in_order()) {
@@ -53,7 +54,7 @@ pb::CustomerCounts Router::take_customer_counts() {
     out.set_cause(cause);
     out.set_lost(packets.lost);
     out.set_unreported(packets.unreported);
-    const audit::Places traced = traced_places(parts_->auditor.inquest, key);
+    const audit::Places traced = traced_places(parts_->auditor.investigation, key);
     for (size_t position = 0; position < place.size(); ++position) {
       out.add_place(topology.name_of(place[position]));
       if (traced[position]) out.add_traced_to(*out.place().rbegin());

@@ -23,7 +23,7 @@ void Router::Parts::store(uint64_t ticket, const std::string& key, const std::st
 
 // `stored` is logged on the disk's word and `announced` on the link's, so that the log would show a wrong order.
 void Router::Parts::on_stored(uint64_t ticket) {
-  for (const std::string& id : ledger.ids_written_by(ticket)) journal.stored(id);
+  for (const std::string& id : ledger.ids_written_by(ticket)) event_writer.stored(id);
   ledger.on_stored(ticket);
   disk_.on_stored();
   if (!unmarked_until_ || ticket <= *unmarked_until_) return;
@@ -58,39 +58,41 @@ void Router::Parts::obey(const verdict::ExcludedSet& before, const std::string& 
   if (has_blame_changed) namesakes_.on_blame_changed();
   for (const auto& [id, exclusion] : now.all()) {
     if (before.holds(exclusion)) continue;
-    if (id != stored_id) journal.stored(id);  // it follows from records that are stored
+    if (id != stored_id) event_writer.stored(id);  // it follows from records that are stored
     if (verdict::is_blame(exclusion.verdict)) forwarder.filter().on_blamed(verdict::route_of(exclusion.routers));
-    auditor.inquest.on_excluded(exclusion);
-    journal.exclusion("excluded", exclusion, /*is_old=*/!links.caught_up());
+    auditor.investigation.on_excluded(exclusion);
+    event_writer.exclusion("excluded", exclusion, /*is_old=*/!links.caught_up());
   }
   for (const auto& one : before.all()) {
-    if (has_ended(one)) journal.readmitted(one.second, now);
+    if (has_ended(one)) event_writer.readmitted(one.second, now);
   }
 }
 
 void Router::Parts::on_congestion_changed(const audit::Admissions::Held& begun, const audit::Admissions::Held& ended) {
   for (const auto& [router, admission] : begun) {
     table.set_congested(router, true);
-    journal.stored(admission->id());
-    journal.exclusion("excluded", admission->shown);
+    event_writer.stored(admission->id());
+    event_writer.exclusion("excluded", admission->shown);
   }
   for (const auto& [router, admission] : ended) {
     table.set_congested(router, false);
-    if (!ledger.excluded().replaces(admission->shown)) journal.exclusion("readmitted", admission->shown);
+    if (!ledger.excluded().replaces(admission->shown)) event_writer.exclusion("readmitted", admission->shown);
   }
 }
 
 void Router::Parts::on_too_many_faulty() {
-  journal.note("alarm", fmt::format("more than {} routers are compromised: a conviction by witnesses may now be wrong",
-                                    ledger.f()));
+  event_writer.note(
+      "alarm",
+      fmt::format("more than {} routers are compromised: a conviction by witnesses may now be wrong", ledger.f()));
 }
 
 void Router::Parts::on_finding_too_large(const Route& part, size_t accusations) {
   std::vector<std::string> names;
   for (const RouterId router : part) names.push_back(router == kAnyRouter ? "*" : topology.name_of(router));
-  journal.note("alarm", fmt::format("{} accusations together name {}, but are too large for one record: only their own "
-                                    "links and segments are excluded",
-                                    accusations, fmt::join(names, "-")));
+  event_writer.note("alarm",
+                    fmt::format("{} accusations together name {}, but are too large for one record: only their own "
+                                "links and segments are excluded",
+                                accusations, fmt::join(names, "-")));
 }
 
 // A pardon with terms gives the router a new key, and only that key's certificate can say which prefixes it keeps.
@@ -110,7 +112,7 @@ void Router::Parts::on_pardoned(RouterId router) {
   if (certificate && is_dead_key(router, certificate->generation)) {
     topology.withdraw_links(clock.now(), router);
     if (router == self.id()) {
-      journal.note("alarm", "the operator has replaced this router's key: restart with the new one");
+      event_writer.note("alarm", "the operator has replaced this router's key: restart with the new one");
     }
   }
   forwarder.egresses().on_keys_changed();
@@ -127,11 +129,11 @@ void Router::Parts::on_sealed(Epoch epoch, const std::string& digest) {
   sealed_epoch = epoch;
   sealed_set = digest;
   is_seal_superseded = false;
-  journal.epoch(epoch, digest, ledger.deferred());
+  event_writer.epoch(epoch, digest, ledger.deferred());
 }
 
 void Router::Parts::on_lapses_changed(const verdict::Lapses::Lapsed& before) {
-  journal.lapses(before, ledger.lapsed());
+  event_writer.lapses(before, ledger.lapsed());
   distrust_routers();
 }
 

@@ -22,8 +22,8 @@ void Router::Parts::on_session_opened(RouterId neighbor, bool may_have_forgotten
   links.send(neighbor, message);
   spent_sync.open(neighbor);
   rollbacks.open(neighbor);
-  roll_call.open(neighbor);
-  muster.open(neighbor);
+  sync_barrier.open(neighbor);
+  conviction_poll.open(neighbor);
   orders.open(neighbor);
   copy_channel.open(neighbor);
 }
@@ -31,12 +31,12 @@ void Router::Parts::on_session_opened(RouterId neighbor, bool may_have_forgotten
 void Router::Parts::on_link_up(RouterId neighbor) {
   flooding.readvertise(routing::Flooding::News::kGood);
   drains.claim();
-  journal.link("link_up", neighbor, "");
+  event_writer.link("link_up", neighbor, "");
 }
 
 void Router::Parts::on_link_down(RouterId neighbor, std::string_view why) {
   flooding.readvertise(routing::Flooding::News::kLostLink);
-  journal.link("link_down", neighbor, why);
+  event_writer.link("link_down", neighbor, why);
   if (auditor.drains.excuses_failure(neighbor)) return;
   // What it closes for its own clock, disk or certificate is no fault of the link. Nor is the step of a neighbour
   // that was outvoted together with it, and is a moment quicker.
@@ -46,8 +46,8 @@ void Router::Parts::on_link_down(RouterId neighbor, std::string_view why) {
 
 void Router::Parts::on_circuit(RouterId neighbor, size_t circuit, std::string_view why) {
   const std::string which = "circuit " + std::to_string(circuit + 1);
-  journal.link(why.empty() ? "circuit_up" : "circuit_down", neighbor,
-               why.empty() ? which : which + ": " + std::string(why));
+  event_writer.link(why.empty() ? "circuit_up" : "circuit_down", neighbor,
+                    why.empty() ? which : which + ": " + std::string(why));
 }
 
 bool Router::Parts::is_dead_key(RouterId router, uint32_t generation) const {

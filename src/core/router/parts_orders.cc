@@ -29,7 +29,7 @@ std::string Router::submit_order(const pb::Signed& order) {
 }
 
 void Router::Parts::on_order(const Orders::Order& order) {
-  journal.order(order.says);
+  event_writer.order(order.says);
   if (order.says.kind() != pb::Order::CLEAR || clock.mesh() >= order.end()) return;
   auditor.exchange.forget_judged_loss(order.subject, order.forgives_until(clock));
 }
@@ -41,7 +41,7 @@ void Router::Parts::on_cleared(const Route& subject, Instant until, bool is_in_f
                    until);  // a doubt lasts for a day, and its ingress may have been away for longer than the order
   if (!is_in_force) return;
   auditor.probations.clear(subject, until);
-  auditor.exchange.forget_hearsay(subject, until);
+  auditor.exchange.forget_withheld_verdicts(subject, until);
 }
 
 }  // namespace tallymesh

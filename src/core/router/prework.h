@@ -4,15 +4,15 @@
 // about to use. Otherwise it does the work itself, and leaves a copy of its key here for the next batch. So whatever is
 // missing or out of date costs time, and changes nothing.
 //
-//   in the router:  Router::stamp_into, on_packet for each of the customers' packets, stamp_into(nullptr)
+//   in the router:  Router::header_into, on_packet for each of the customers' packets, header_into(nullptr)
 //   outside:        work_on(datagrams)
 //   in the router:  Router::on_datagrams, with those or some of them
 //
 // Batches must take the last step in the order of the first, and before the next poll.
 #pragma once
 
-#include "forward/packet_work.h"
-#include "link/whole_trains.h"
+#include "dataplane/forward/packet_work.h"
+#include "dataplane/link/whole_trains.h"
 
 namespace tallymesh {
 

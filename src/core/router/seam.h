@@ -23,7 +23,7 @@ class Router::Parts::Seam final : Insider {
   bool on_control_in(RouterId from, pb::Control& message) { return stage_.on_control_in(*this, from, message); }
 
   void poll() {
-    if (sweeps_.due(parts_.clock.now())) onward_marks_[1] = std::exchange(onward_marks_[0], {});
+    if (sweeps_.due(parts_.clock.now())) onward_metadata_[1] = std::exchange(onward_metadata_[0], {});
     stage_.on_poll(*this, parts_.clock.now());
     for (const RouterId neighbor : std::exchange(resets_, {})) {
       if (link::Link* link = parts_.links.find(neighbor)) link->close("it was reset");
@@ -31,16 +31,16 @@ class Router::Parts::Seam final : Insider {
   }
 
  private:
-  bool on_transit(const wire::Packet& packet, wire::Marks marks) {
+  bool on_transit(const wire::Packet& packet, wire::FrameMetadata metadata) {
     if (!stage_.is_armed()) return true;
-    marks.add_date(0);
-    if (!marks.are_plain()) onward_marks_[0][std::string(as_text(packet.stamp.bytes))] = marks;
+    metadata.add_date(0);
+    if (!metadata.are_plain()) onward_metadata_[0][std::string(as_text(packet.header.bytes))] = metadata;
     return stage_.on_transit(*this, packet);
   }
   // A packet that the stage sends on keeps the others' dates, or those alone would give the stage away.
-  wire::Marks marks_of(const wire::Packet& packet) const {
-    for (const auto& known : onward_marks_) {
-      if (const auto found = known.find(as_text(packet.stamp.bytes)); found != known.end()) return found->second;
+  wire::FrameMetadata metadata_of(const wire::Packet& packet) const {
+    for (const auto& known : onward_metadata_) {
+      if (const auto found = known.find(as_text(packet.header.bytes)); found != known.end()) return found->second;
     }
     return {};
   }
@@ -49,7 +49,7 @@ class Router::Parts::Seam final : Insider {
     link::Link* link = parts_.links.find(neighbor);
     const auto packet = wire::Packet::parse(frame);
     const link::Origin origin =
-        packet ? link::Origin::of(packet->stamp, 0, marks_of(*packet)) : link::Origin{parts_.self.id()};
+        packet ? link::Origin::of(packet->header, 0, metadata_of(*packet)) : link::Origin{parts_.self.id()};
     return link && !link->send_frame(origin, frame, packet ? packet->payload.size() : 0);
   }
   bool send_unshaped(RouterId neighbor, Bytes frames) override {
@@ -61,7 +61,7 @@ class Router::Parts::Seam final : Insider {
     return link && link->send_message(message);
   }
   void note_loss(const wire::Packet& packet, pb::Statement::Reason reason) override {
-    parts_.forwarder.note_loss(packet, marks_of(packet), static_cast<tally::PacketLog::Fate>(reason));
+    parts_.forwarder.note_loss(packet, metadata_of(packet), static_cast<count::PacketLog::Fate>(reason));
   }
   void declare_congested() override { parts_.auditor.admissions.admit(); }
   // At the next poll, as the session may be in the middle of a datagram now.
@@ -95,7 +95,8 @@ class Router::Parts::Seam final : Insider {
   Parts& parts_;
   Stage& stage_;
   std::vector<RouterId> resets_;
-  std::array<std::map<std::string, wire::Marks, std::less<>>, 2> onward_marks_;  // by stamp: the newer, and the older
+  std::array<std::map<std::string, wire::FrameMetadata, std::less<>>, 2>
+      onward_metadata_;  // by route header: the newer, and the older
   Ticker sweeps_{limits::kOldestPacket};
 };
 

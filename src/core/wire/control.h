@@ -1,4 +1,4 @@
-// What can be told of a control message without parsing it. Parsing is what a hostile one is made to be dear at: a
+// What can be told of a control message without parsing it. Parsing is what a hostile one is made to be costly at: a
 // megabyte of empty entries takes 50 ms.
 #pragma once
 

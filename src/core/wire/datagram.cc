@@ -32,35 +32,35 @@ void put_time(Buffer& datagram, MeshTime time, Shift shift) {
   if (shift != 0s) put(datagram, shift.count());
 }
 
-std::optional<Receipt> read_receipt(Reader& reader, uint64_t expected) {
-  Receipt receipt{widen(reader.get<uint32_t>(), expected), reader.get<uint8_t>() * 1ms};
-  receipt.sum = reader.get<uint32_t>();
+std::optional<Ack> read_ack(Reader& reader, uint64_t expected) {
+  Ack ack{widen(reader.get<uint32_t>(), expected), reader.get<uint8_t>() * 1ms};
+  ack.sum = reader.get<uint32_t>();
   uint64_t previous = 0;
   while (!reader.rest().empty()) {
-    if (reader.rest().size() == kReceivedSize && !receipt.gaps.empty()) {
-      receipt.received = reader.get<uint16_t>();
+    if (reader.rest().size() == kReceivedSize && !ack.gaps.empty()) {
+      ack.received = reader.get<uint16_t>();
       break;
     }
     const uint64_t distance = reader.get<uint16_t>();
     const uint64_t length = reader.get<uint16_t>();
-    if (distance > receipt.next || length > distance || receipt.next - distance < previous) return std::nullopt;
-    previous = receipt.next - distance + length;
-    receipt.gaps.add(receipt.next - distance, previous);
+    if (distance > ack.next || length > distance || ack.next - distance < previous) return std::nullopt;
+    previous = ack.next - distance + length;
+    ack.gaps.add(ack.next - distance, previous);
   }
-  return reader.ok() ? std::optional(std::move(receipt)) : std::nullopt;
+  return reader.ok() ? std::optional(std::move(ack)) : std::nullopt;
 }
 
 Train read_train(Reader& reader) { return {reader.get<uint8_t>(), reader.get<uint16_t>(), reader.get<Tag>()}; }
 
-void put_receipt(Buffer& datagram, const Receipt& receipt) {
-  put(datagram, static_cast<uint32_t>(receipt.next));
-  datagram.push_back(static_cast<uint8_t>(std::min<int64_t>(receipt.held / 1ms, UINT8_MAX)));
-  put(datagram, receipt.sum);
-  for (const auto& gap : receipt.gaps) {
-    put(datagram, static_cast<uint16_t>(receipt.next - gap.from));
+void put_ack(Buffer& datagram, const Ack& ack) {
+  put(datagram, static_cast<uint32_t>(ack.next));
+  datagram.push_back(static_cast<uint8_t>(std::min<int64_t>(ack.held / 1ms, UINT8_MAX)));
+  put(datagram, ack.sum);
+  for (const auto& gap : ack.gaps) {
+    put(datagram, static_cast<uint16_t>(ack.next - gap.from));
     put(datagram, static_cast<uint16_t>(gap.to - gap.from));
   }
-  if (receipt.received) put(datagram, *receipt.received);
+  if (ack.received) put(datagram, *ack.received);
 }
 
 }  // namespace
@@ -85,7 +85,7 @@ std::optional<Footer> parse_footer(Bytes bytes, Expected expected) {
   Footer footer{static_cast<Content>(flags & kContentMask), (flags & kProbe) != 0};
   if (footer.content != Content::kNothing) {
     footer.number = widen(reader.get<uint32_t>(), expected.number);
-    footer.floor = footer.number - std::min<uint64_t>(footer.number, reader.get<uint16_t>());
+    footer.base = footer.number - std::min<uint64_t>(footer.number, reader.get<uint16_t>());
   }
   if ((flags & kContentMask) == kTail) {
     footer.content = Content::kFrames;
@@ -98,8 +98,8 @@ std::optional<Footer> parse_footer(Bytes bytes, Expected expected) {
   footer.is_lagging = (flags & kLagging) != 0;
   footer.is_caught_up = (flags & kCaughtUp) != 0;
   if (reader.ok() && reader.rest().empty()) return footer;
-  footer.receipt = read_receipt(reader, expected.receipt);
-  return footer.receipt ? std::optional(std::move(footer)) : std::nullopt;
+  footer.ack = read_ack(reader, expected.ack);
+  return footer.ack ? std::optional(std::move(footer)) : std::nullopt;
 }
 
 Train train_in(Bytes footer) {
@@ -118,10 +118,9 @@ void finish_datagram(Buffer& datagram, RouterId sender, uint64_t counter, const 
                      (footer.covered ? kCovered : 0) | (footer.is_caught_up ? kCaughtUp : 0) |
                      (footer.is_lagging ? kLagging : 0));
   if (footer.content != Content::kNothing) {
-    INVARIANT(footer.number - footer.floor <=
-              UINT16_MAX);  // cut short, it would have receipts given for lost datagrams
+    INVARIANT(footer.number - footer.base <= UINT16_MAX);  // cut short, it would have ACKs given for lost datagrams
     put(datagram, static_cast<uint32_t>(footer.number));
-    put(datagram, static_cast<uint16_t>(footer.number - footer.floor));
+    put(datagram, static_cast<uint16_t>(footer.number - footer.base));
   }
   if (content == kTail) {
     put(datagram, footer.train.pieces);
@@ -131,7 +130,7 @@ void finish_datagram(Buffer& datagram, RouterId sender, uint64_t counter, const 
   if (footer.covered) put(datagram, static_cast<uint32_t>(*footer.covered));
   if (footer.time) put_time(datagram, *footer.time, footer.shift);
   if (footer.lag) put(datagram, footer.lag->count());
-  if (footer.receipt) put_receipt(datagram, *footer.receipt);
+  if (footer.ack) put_ack(datagram, *footer.ack);
   put(datagram, static_cast<uint16_t>(datagram.size() - start));
 }
 

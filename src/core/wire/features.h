@@ -1,5 +1,6 @@
 // What a release can do beyond version 9 of the protocol. A change that older routers would not understand is a
-// feature, which routers advertise, and use only with those that have it: see router/features.h. So the version stays.
+// feature, which routers advertise, and use only with those that have it: see neighbor/features.h. So the version
+// stays.
 #pragma once
 
 #include <array>

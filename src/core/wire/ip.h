@@ -107,9 +107,9 @@ class PrefixTable {
   }
 
   // See base/prefetch.h. Only for the longest prefixes, as a search may end at any length.
-  void expect(const Address& address) const {
+  void prefetch(const Address& address) const {
     for (size_t at = 0; at < std::min<size_t>(lengths_.size(), 2); ++at)
-      entries_.expect(Prefix::covering(address, lengths_[at]));
+      entries_.prefetch(Prefix::covering(address, lengths_[at]));
   }
 
  private:

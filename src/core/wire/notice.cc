@@ -13,7 +13,7 @@ std::optional<Notice> Notice::parse(Bytes frame) {
   const auto run = reader.get<RunId>();
   const auto position = reader.get<uint8_t>();
   const auto state = reader.get<uint8_t>();
-  const auto stranded = reader.get<StampTime>();
+  const auto stranded = reader.get<HeaderTime>();
   if (!is_one(frame) || !route || !reader.ok() || !reader.rest().empty()) return std::nullopt;
   if (position + 1U >= route->size() || state > 1) return std::nullopt;
   return Notice{route->copy(), run, position, state == 1, stranded};

@@ -2,7 +2,7 @@
 // route, as a report does.
 //
 //   0x40 + routers (1) | route (2 each) | run (4) | the router's position on the route (1) | 1 if silent, else 0 (1) |
-//   the time in the stamp of the first packet that waits (4)
+//   the time in the route header of the first packet that waits (4)
 //
 // It needs no tag. Each router takes it only from its successor on the route, so whoever made it up is on the route.
 #pragma once
@@ -16,7 +16,7 @@ struct Notice {
   RunId run{};
   uint8_t position = 0;  // never the egress's
   bool is_silent = true;
-  StampTime stranded{};
+  HeaderTime stranded{};
 
   bool operator==(const Notice&) const = default;
 

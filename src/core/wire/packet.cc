@@ -13,23 +13,23 @@ Bytes read_route(Reader& frame, FrameKind expected) {
 }
 
 // 0 unless the bytes begin with one.
-inline size_t size_of_stamp(Bytes bytes) {
+inline size_t size_of_header(Bytes bytes) {
   if (!is_packet(bytes)) return 0;
   const size_t routers = routers_in(bytes);
   const size_t size = packet_overhead(routers) - kPacketTagSize;
   return routers >= 2 && routers <= kMaxRoute && bytes.size() >= size ? size : 0;
 }
 
-[[gnu::always_inline]] inline Stamp read_stamp(Bytes stamp) {
-  const uint8_t* rest = stamp.last(11).data();
+[[gnu::always_inline]] inline RouteHeader read_header(Bytes header) {
+  const uint8_t* rest = header.last(11).data();
   const auto last = load<uint32_t>(rest + 7);
-  return {.route = RouteView(Bytes(&stamp[route_start(routers_in(stamp))], rest)),
+  return {.route = RouteView(Bytes(&header[route_start(routers_in(header))], rest)),
           .run = load<RunId>(rest),
           .sequence = load<uint32_t>(rest + 4) % kSequences,
-          .time = StampTime{last << kRankBits >> kRankBits},
-          .ecn_capable = (stamp[0] & kEcnCapable) != 0,
+          .time = HeaderTime{last << kRankBits >> kRankBits},
+          .ecn_capable = (header[0] & kEcnCapable) != 0,
           .rank = static_cast<uint8_t>(last >> (32 - kRankBits)),
-          .bytes = stamp};
+          .bytes = header};
 }
 
 }  // namespace
@@ -58,14 +58,14 @@ void put_route(Buffer& frame, FrameKind kind, const Route& route) {
   append(frame, RouteView(route).bytes());
 }
 
-std::optional<Stamp> Stamp::parse(Bytes bytes) {
-  const size_t size = size_of_stamp(bytes);
+std::optional<RouteHeader> RouteHeader::parse(Bytes bytes) {
+  const size_t size = size_of_header(bytes);
   if (size == 0) return std::nullopt;
-  return read_stamp(bytes.first(size));
+  return read_header(bytes.first(size));
 }
 
-void Stamp::put(Buffer& frame, const Route& route, RunId run, uint32_t sequence, StampTime time, bool ecn_capable,
-                uint8_t rank) {
+void RouteHeader::put(Buffer& frame, const Route& route, RunId run, uint32_t sequence, HeaderTime time,
+                      bool ecn_capable, uint8_t rank) {
   const size_t start = frame.size();
   put_route(frame, FrameKind::kPacket, route);
   if (ecn_capable) frame[start] |= kEcnCapable;
@@ -78,9 +78,9 @@ void Stamp::put(Buffer& frame, const Route& route, RunId run, uint32_t sequence,
 }
 
 std::optional<Packet> Packet::parse(Bytes frame) {
-  const size_t size = size_of_stamp(frame);
+  const size_t size = size_of_header(frame);
   if (size == 0 || frame.size() < size + kPacketTagSize) return std::nullopt;
-  return Packet{read_stamp(frame.first(size)), frame.subspan(size, kPacketTagSize),
+  return Packet{read_header(frame.first(size)), frame.subspan(size, kPacketTagSize),
                 frame.subspan(size + kPacketTagSize), frame};
 }
 

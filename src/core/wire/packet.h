@@ -2,7 +2,7 @@
 //
 //   kind and routers (1) | route (2 each) | run (4) | sequence (3) | time and rank (4) | tag (12) | the IP packet,
 //   encrypted
-//   <---------------------------------- the stamp ----------------------------------->
+//   <---------------------------------- the header ----------------------------------->
 //
 // Of the first byte, the top bit is the kind, the next says that the IP packet is ECN-capable, and six count the
 // routers. If those six are all set, one more byte follows with the count: only a route of 63 or more pays for it.
@@ -102,44 +102,44 @@ class RouteView {
 void put_route(Buffer& frame, FrameKind kind, const Route& route);
 
 // Mesh time in milliseconds, modulo 2^28: three days.
-enum class StampTime : uint32_t {};
+enum class HeaderTime : uint32_t {};
 inline constexpr int kRankBits = 4;  // above those
 inline constexpr uint8_t kHighestRank = (1 << kRankBits) - 1;
 
-inline StampTime stamp_time(MeshTime time) {
-  return StampTime{static_cast<uint32_t>(time.time_since_epoch() / 1ms) << kRankBits >> kRankBits};
+inline HeaderTime header_time(MeshTime time) {
+  return HeaderTime{static_cast<uint32_t>(time.time_since_epoch() / 1ms) << kRankBits >> kRankBits};
 }
 
 // Negative if `to` is the earlier one.
-inline int32_t ms_between(StampTime from, StampTime to) {
+inline int32_t ms_between(HeaderTime from, HeaderTime to) {
   return static_cast<int32_t>((static_cast<uint32_t>(to) - static_cast<uint32_t>(from)) << kRankBits) >> kRankBits;
 }
-inline Duration between(StampTime from, StampTime to) { return ms_between(from, to) * 1ms; }
+inline Duration between(HeaderTime from, HeaderTime to) { return ms_between(from, to) * 1ms; }
 
-inline MeshTime nearest(StampTime time, MeshTime now) {
-  return std::chrono::floor<std::chrono::milliseconds>(now) + between(stamp_time(now), time);
+inline MeshTime nearest(HeaderTime time, MeshTime now) {
+  return std::chrono::floor<std::chrono::milliseconds>(now) + between(header_time(now), time);
 }
 
-struct Stamp {
+struct RouteHeader {
   RouteView route;
   RunId run{};
   uint32_t sequence = 0;
-  StampTime time{};
+  HeaderTime time{};
   bool ecn_capable = false;
-  uint8_t rank = 0;  // see steer/ranks.h
+  uint8_t rank = 0;  // see forward/ranks.h
   Bytes bytes;
 
   Class traffic_class() const { return class_of(run); }
 
-  // Reads a stamp from the start of `bytes`.
-  static std::optional<Stamp> parse(Bytes bytes);
-  static void put(Buffer& frame, const Route& route, RunId run, uint32_t sequence, StampTime time,
+  // Reads a route header from the start of `bytes`.
+  static std::optional<RouteHeader> parse(Bytes bytes);
+  static void put(Buffer& frame, const Route& route, RunId run, uint32_t sequence, HeaderTime time,
                   bool ecn_capable = false, uint8_t rank = 0);
 };
 
 // Views into a frame, which must outlive it.
 struct Packet {
-  Stamp stamp;
+  RouteHeader header;
   Bytes tag;      // see PairKey
   Bytes payload;  // encrypted
   Bytes bytes;
@@ -149,7 +149,7 @@ struct Packet {
 
 constexpr size_t packet_overhead(size_t routers) { return route_start(routers) + 2 * routers + 11 + kPacketTagSize; }
 
-// Enough of a frame to tell it from others: a packet's stamp and tag, and most of a report.
+// Enough of a frame to tell it from others: a packet's route header and tag, and most of a report.
 inline Bytes telling_start(Bytes frame) {
   constexpr size_t kLeast = 104;
   return frame.first(std::min(frame.size(), std::max(kLeast, packet_overhead(routers_in(frame)))));

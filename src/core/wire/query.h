@@ -1,4 +1,5 @@
-// The question behind an operator's answer, and what routers sign in reply. router/canvass.h says how they travel.
+// The question behind an operator's answer, and what routers sign in reply. manage/signed_queries.h says how they
+// travel.
 #pragma once
 
 #include <vector>
@@ -39,7 +40,7 @@ std::optional<pb::Holding> open_holding(const pb::Signed& envelope, const Certif
 bool holds(const pb::Holding& holding, size_t item);
 
 // A query that has left its asker, with the answers that have come so far.
-struct Canvassed {
+struct QueryOutcome {
   struct Answer {
     pb::Holding says;
     pb::Signed envelope;

@@ -1,5 +1,5 @@
 // Content that is too large for the wire crosses it as a train: equal pieces, and then a sealed datagram, the tail,
-// with the rest. So a busy link pays for one number and one receipt in up to 64 KB, and the kernel takes all of it as
+// with the rest. So a busy link pays for one number and one ACK in up to 64 KB, and the kernel takes all of it as
 // one (UDP GSO and GRO), whatever the sizes of the packets inside.
 //
 //   piece:  0x93 | sender (2) | number (4) | pieces (1) | index (1) | bytes | attempt (1) | ticket (6)
@@ -22,7 +22,7 @@ inline constexpr size_t kTrainBytes = 65000;
 
 // A tail may be no larger than a piece, so it holds this much less. That leaves its footer room for four gaps.
 inline constexpr size_t kTailExtra =
-    kDatagramOverhead + kTrainSize + kCoveredSize + kTimesSize + kReceiptSize + 4 * kGapSize - kPieceOverhead;
+    kDatagramOverhead + kTrainSize + kCoveredSize + kTimesSize + kAckSize + 4 * kGapSize - kPieceOverhead;
 
 constexpr size_t longest_train(size_t datagram_bytes) {
   return std::clamp<size_t>(kTrainBytes / datagram_bytes, 1, kTrainDatagrams);

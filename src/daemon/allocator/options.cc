@@ -1,4 +1,4 @@
-// The routers' programs allocate with mimalloc, and keep what they have freed: see daemon/working_memory.h.
+// The routers' programs allocate with mimalloc, and keep what they have freed: see daemon/loop/working_memory.h.
 #include <mimalloc.h>
 
 #include <limits>

@@ -46,7 +46,7 @@ void Compromise::apply(const Cue& cue) {
 // The oracle pays a key exchange for each ingress and egress whose packets it opens. At a hub of a large mesh that
 // stalls the router for a second just as its attack begins, which is no part of the scenario.
 attack::Owner Compromise::owner_of(const wire::Packet& packet) {
-  const wire::RouteView& route = packet.stamp.route;
+  const wire::RouteView& route = packet.header.route;
   const auto has_its_ends = [&](const scenario::Stream& one) {
     return one.from == route.ingress() && one.to == route.egress();
   };

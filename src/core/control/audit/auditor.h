@@ -1,0 +1,120 @@
+// The parts of the audit, joined. A packet meets those from tally/; the tracer and what follows it wake only when a
+// tally does not balance.
+#pragma once
+
+#include "control/audit/drain_watch.h"
+#include "control/audit/exchange.h"
+#include "control/audit/holdoff.h"
+#include "control/audit/investigation.h"
+#include "control/audit/link_watch.h"
+#include "control/audit/probation_store.h"
+#include "dataplane/count/loss_notes.h"
+#include "dataplane/count/received_runs.h"
+
+namespace tallymesh::audit {
+
+struct Auditor {
+  Auditor(count::Context shared, routing::RouteTable& table, count::Observer& observer,
+          Investigation::Listener& listener)
+      : context(std::move(shared)),
+        log(context.clock, context.secret, context.trace_age() + limits::kLogSlack),
+        ingress(context, observer, investigation),
+        egress(context),
+        notes(context),
+        segment_counters(context),
+        overflows(context, segment_counters),
+        exchange(context, segment_counters, overflows, guarantees, admissions, backlogs, stalls, penalty),
+        tracer(context, log, penalty, [this](auto&&... trouble) { investigation.on_trouble(trouble...); }),
+        copy_tester(context, table),
+        investigation(context, table, tracer, listener, copy_tester) {
+    guarantees.follow(admissions.input_limits());
+    tracer.set_on_loss([this](auto&&... loss) { investigation.on_loss_found(loss...); });
+    context.ledger.set_annotate([this](verdict::Declaration& declaration) { annotate(declaration); });
+  }
+  Auditor(const Auditor&) = delete;
+
+  // With a new boot id: what was counted before says nothing about the times to come.
+  void forget() {
+    if (admissions.knows_of_overflow()) admissions.suppose_overflow();
+    log.clear();
+    segment_counters.clear();
+    egress.clear();
+    overflows.clear();
+    stalls.clear();
+    link_watch.forget();
+  }
+
+  // With its pardon: what its dead key did is no reason to shun the new one.
+  void forgive(RouterId router) {
+    exchange.forgive(router);
+    link_watch.forgive(router);
+    penalty.forgive(router);
+    probations.forgive(router);
+  }
+
+  // The tallies are polled by the forwarder, which sends their probes and reports.
+  void poll() {
+    context.keys.prepare();
+    log.poll();
+    notes.poll();
+    segment_counters.poll();
+    overflows.poll();
+    admissions.poll();
+    exchange.poll();
+    link_watch.charge_failures();
+    holdoff.poll(penalty);
+    drains.poll();
+    tracer.poll();
+    investigation.poll();
+    copy_tester.poll();
+  }
+
+  // Once a second.
+  void review(uint64_t socket_drops) {
+    guarantees.poll();
+    link_watch.judge_wires(socket_drops, context.topology, context.ledger);
+    if (link_watch.was_cut_off(context.topology)) context.ledger.on_cut_off();
+    if (!context.links.caught_up()) return;
+    probations.review();
+    context.ledger.declare_again();
+    investigation.resume(ingress);
+    investigation.retry_lossy_routes();
+  }
+
+  // One that is signed anew after its probation has ended must still name one, or it would be given another.
+  void annotate(verdict::Declaration& declaration) const {
+    const Duration left = penalty.probation_of(declaration.segment).until - context.clock.now();
+    if (left > 0s || declaration.probation > 0s) declaration.probation = std::max<Duration>(left, 1s);
+    const auto overdrawn = penalty.only_overdrawn_since(declaration.segment);
+    if (overdrawn && left > 0s)
+      declaration.spared = bystanders_in(context.topology, declaration.segment, *overdrawn - limits::kPenaltyHalfLife);
+    // A short cut shows only on a busy link, so this router cannot tell whether it was itself cut off.
+    if (declaration.verdict == verdict::Verdict::kUnstable && declaration.segment.size() == 2 &&
+        penalty.is_unstable_for_cuts(declaration.segment))
+      declaration.spared = 0b10;
+  }
+
+  count::Context context;
+  Holdoff holdoff{context.clock, context.random, context.topology, context.ledger};
+  Penalty penalty{context.clock, context.links.overload(), context.self.id(),
+                  [this](auto&&... verdict) { holdoff.declare(verdict...); }};
+  ProbationStore probations{context.self, context.clock, context.ledger, penalty};
+  LinkWatch link_watch{context.clock, context.links, context.self.id(), penalty};
+  DrainWatch drains{context.clock, context.links, context.topology, context.self.id()};
+  count::PacketLog log;
+  count::SentRuns ingress;
+  count::ReceivedRuns egress;
+  count::LossNotes notes;
+  count::SegmentCounters segment_counters;
+  count::Overflows overflows;
+  count::GuaranteedRates guarantees{context.clock, context.topology, context.self.certificate};
+  Admissions admissions{context, overflows};
+  Backlogs backlogs{context};
+  Stalls stalls{context.clock};
+  Exchange exchange;
+  Tracer tracer;
+  CopyTester copy_tester;
+  Investigation investigation;
+};
+
+}  // namespace tallymesh::audit

@@ -1,0 +1,90 @@
+// The two ends of each segment exchange signed summaries, through the segment itself, and judge them. That needs no
+// correct ingress and no asker, and an end flags only what it saw itself.
+//
+//   one end --opening--> inner routers --> the other end --answer--> inner routers --> the first end
+//
+// Why correct ends never contradict each other: every router that signs or relays an opening departs no more packets of
+// its intervals, and has had one session with each of its neighbours in the segment since before it took the first. So
+// each packet that the downstream end counted came in the session that the opening used, from a router that took it in
+// the session that the opening used, and so on up to the upstream end, which counted it before it left.
+//
+// Only blame needs that. An opening that gets no answer is sent again as `blind`: with the same counts and sums, but as
+// no evidence, so that it may cross any session.
+#pragma once
+
+#include <deque>
+
+#include "control/audit/account.h"
+#include "control/audit/admissions.h"
+#include "control/audit/backlogs.h"
+#include "control/audit/stalls.h"
+#include "control/audit/withheld_verdicts.h"
+#include "control/ledger/summary.h"
+
+namespace tallymesh::audit {
+
+class Exchange {
+ public:
+  using Edit = std::function<void(pb::Summary&)>;
+
+  Exchange(count::Context& context, count::SegmentCounters& segment_counters, const count::Overflows& overflows,
+           const count::GuaranteedRates& guarantees, Admissions& admissions, Backlogs& backlogs, const Stalls& stalls,
+           Penalty& penalty)
+      : context_(context),
+        segment_counters_(segment_counters),
+        overflows_(overflows),
+        admissions_(admissions),
+        backlogs_(backlogs),
+        stalls_(stalls),
+        accounts_(context, segment_counters, overflows, guarantees, penalty),
+        withheld_verdicts_(context.clock, context.ledger, penalty) {}
+
+  // Sees each summary before it is signed.
+  void set_edit(Edit edit) { edit_ = std::move(edit); }
+
+  void on_message(RouterId from, const pb::Exchange& message);
+  void poll();
+  bool sees_outage() const { return accounts_.sees_outage(); }
+  void forgive(RouterId router) {
+    accounts_.forgive(router);
+    forget_withheld_verdicts({router}, Instant::max());
+  }
+  void forget_withheld_verdicts(const Route& part, Instant until) { withheld_verdicts_.forgive(part, until); }
+  void forget_judged_loss(const Route& part, Instant until) { accounts_.forget_judged_loss(part, until); }
+
+ private:
+  std::optional<count::Span> due(const count::Segment& segment) const;
+  void open(count::Segment& segment);
+  Delays delays_on(const Route& route) const;
+
+  bool is_covered(const verdict::Summary& summary, size_t position) const;
+  void relay(const verdict::Summary& summary, size_t position, const pb::Exchange& message);
+  bool lay_to_slowdown(const verdict::Summary& summary);
+  void confess(const verdict::Summary& summary);
+  verdict::Summary sign(const Route& route, count::Span span, pb::Summary says, pb::Sample sample, bool is_overdue);
+  pb::Exchange& begin_message(const verdict::Summary& summary, bool is_overdue);
+  void send_message(const verdict::Summary& summary, size_t position);
+
+  void judge(count::Segment& segment, const verdict::Summary& theirs, const pb::Exchange& message);
+  OverflowReports overflowed(const Route& route, const verdict::Summary& theirs, const pb::Exchange& message) const;
+
+  count::Context& context_;
+  count::SegmentCounters& segment_counters_;
+  const count::Overflows& overflows_;
+  Admissions& admissions_;
+  Backlogs& backlogs_;
+  const Stalls& stalls_;
+  Accounts accounts_;
+  WithheldVerdicts withheld_verdicts_;
+  Edit edit_;
+  Ticker turns_{limits::kSummaryInterval};
+  // By thickness, in steps of eight times the packets. The queues take turns, so a crowd keeps only its like waiting.
+  std::map<size_t, std::deque<Route>> due_;
+  HashMap<std::pair<RouterId, size_t>, TokenBucket> relayed_;
+  HashMap<std::pair<Route, bool>, size_t> resends_;  // openings and answers relayed since the last turn
+  // Kept only for their memory.
+  verdict::Summary incoming_;
+  pb::Control outgoing_;
+};
+
+}  // namespace tallymesh::audit

@@ -1,0 +1,39 @@
+// Reads the neighbours' control messages: in turn, and from each only within its budget of work. One that floods us
+// fills its own stream, and soon loses its session. A message that is too large for its kind, or answers no question,
+// is skipped at its first bytes.
+#pragma once
+
+#include "dataplane/link/links.h"
+
+namespace tallymesh {
+
+class ControlReader {
+ public:
+  // Returns whether the message was part of a trace that its asker has paid for.
+  using Dispatch = std::function<bool(RouterId from, pb::Control&)>;
+
+  using OnFlooder = std::function<void(RouterId)>;
+
+  ControlReader(link::Links& links, const Clock& clock, Counters& counters, Dispatch dispatch, OnFlooder on_flooder)
+      : links_(links),
+        clock_(clock),
+        counters_(counters),
+        dispatch_(std::move(dispatch)),
+        on_flooder_(std::move(on_flooder)) {}
+
+  void poll();
+
+ private:
+  std::optional<double> take_next(link::Link& link);
+  double read(link::Link& link, Bytes bytes);
+  void on_waste(link::Link& link);
+
+  link::Links& links_;
+  const Clock& clock_;
+  Counters& counters_;
+  Dispatch dispatch_;
+  OnFlooder on_flooder_;
+  size_t next_reader_ = 0;
+};
+
+}  // namespace tallymesh

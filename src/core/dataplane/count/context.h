@@ -1,0 +1,66 @@
+// What the parts of the audit share: who we are, the time, and the keys that we hold with other routers.
+#pragma once
+
+#include "base/clock.h"
+#include "control/ledger/ledger.h"
+#include "control/ledger/statement.h"
+#include "control/routing/topology.h"
+#include "dataplane/count/certified_links.h"
+#include "dataplane/count/keyring.h"
+#include "dataplane/link/links.h"
+
+namespace tallymesh::count {
+
+struct Context {
+  const wire::Self& self;
+  const Clock& clock;
+  crypto::Random& random;
+  Counters& counters;
+  link::Links& links;
+  const routing::Topology& topology;
+  verdict::Ledger& ledger;
+  Duration interval;
+  bool summaries_only = false;  // as in RouterConfig
+  Keyring keys{self, clock, topology};
+  crypto::Secret secret = random.secret();  // for hashes that never leave this router
+  mutable CertifiedLinks certified{topology};
+
+  // For how long a route header is worth asking about.
+  Duration trace_age() const { return interval + limits::kTraceAge; }
+
+  // How many times longer than by default a failure may stay unnoticed, if the others' dead time is set as ours is.
+  int patience() const {
+    return static_cast<int>(std::chrono::ceil<std::chrono::seconds>(links.longest_dead_time()) / 1s);
+  }
+
+  // The far end of our own link cannot talk us out of what we see ourselves.
+  bool is_steady_since(RouterId a, RouterId b, Instant since) const {
+    const link::Link* own = a == self.id() ? links.find(b) : nullptr;
+    return (own && own->was_up_since(since)) || topology.is_steady_since(a, b, since);
+  }
+
+  // Why no correct router forwards on this route, if none does. It follows from signed records alone, so routers differ
+  // only while one of those is on its way. A link that was taken out after `since` still counts.
+  std::optional<Drop> refusal_of(const Route& route, Instant since = Instant::max()) const {
+    const auto is_bad = [&](RouterId a, RouterId b) {
+      if (std::ranges::count(route, a) > 1) return true;
+      return !certified.has(a, b) &&
+             !(topology.was_certified_since(a, b, since) && topology.was_certified_since(b, a, since));
+    };
+    if (any_hop(route, is_bad)) return Drop::kBadRoute;
+    return ledger.excluded().bars(route) ? std::optional(Drop::kBarred) : std::nullopt;
+  }
+
+  // A certificate that came before this has reached every router.
+  Instant known_to_all() const { return clock.now() - limits::kDelta * 1s; }
+
+  // Packets outrun the certificate that adds a link, so a router further on may still be refusing this route. Only the
+  // operator can add one, so that bounds the credit.
+  bool is_newly_certified(const Route& route) const {
+    const Instant since = known_to_all();
+    return topology.has_any_new_certificate(since) &&
+           any_hop(route, [&](RouterId a, RouterId b) { return topology.is_new_link(a, b, since); });
+  }
+};
+
+}  // namespace tallymesh::count

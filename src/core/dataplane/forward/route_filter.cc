@@ -1,0 +1,88 @@
+#include "dataplane/forward/route_filter.h"
+
+#include "control/routing/long_routes.h"
+
+namespace tallymesh::forward {
+namespace {
+
+Duration wait_at(size_t position, size_t routers) {
+  const Duration step = std::min(limits::kBarringStep, limits::kLongestBarring / static_cast<int64_t>(routers));
+  return limits::kBarringGrace + step * static_cast<int64_t>(position);
+}
+
+// The news must reach a far ingress, which takes twice as long as its last packets do to come back. But no router
+// waits longer than the next.
+Duration wait_at_the_blame(const routing::Topology& topology, std::span<const RouterId> route, size_t position) {
+  const Duration extra = routing::extra_time(topology, route.first(position + 1));
+  return std::min(limits::kBarringGrace + 3 * extra, wait_at(position, route.size()));
+}
+
+}  // namespace
+
+RouteFilter::RouteFilter(count::Context& context)
+    : context_(context), hash_(crypto::derive(context.secret, "routes")) {}
+
+RouteFilter::Ruling RouteFilter::judge(const Route& route, size_t position, ClearedRoutes::AsOf& cleared) {
+  const auto refusal = context_.refusal_of(route);
+  const Ruling ruling = rule_on(route, position, refusal);
+  if (!refusal && !ruling.objection) cleared = cleared_.latest();
+  return ruling;
+}
+
+// No account counts reports, so every router may refuse them as early as an ingress. But those on the last packets of a
+// far ingress must get through, or it would take its customers for victims.
+bool RouteFilter::refuses_report(const wire::RouteView& view, ClearedRoutes::AsOf& cleared) {
+  const Ruling ruling = check(view, 0, cleared);
+  if (!ruling.is_enforced || ruling.objection != Drop::kBarred) return ruling.is_enforced;
+  const Route route = view.copy();
+  const Duration wait = limits::kBarringGrace + 4 * routing::extra_time(context_.topology, route);
+  return was_barred(route, wait) == Barred::kThroughout;
+}
+
+RouteFilter::Ruling RouteFilter::rule_on(const Route& route, size_t position, std::optional<Drop> refusal) const {
+  if (!refusal) {
+    if (context_.is_newly_certified(route)) return {Drop::kBadRoute};
+    // A conviction can replace what barred the route, and a router further on may not have heard of it yet.
+    return {was_barred(route, limits::kLate) != Barred::kNever ? std::optional(Drop::kBarred) : std::nullopt};
+  }
+  // All the segments that would miss the packet hold the link by which it came. If that is blamed, they are not sound.
+  const bool is_at_the_blame = position > 0 && context_.ledger.excluded().worst_in(std::span(route).subspan(
+                                                   position - 1, 2)) >= verdict::Verdict::kAccused;
+  const Duration wait =
+      is_at_the_blame ? wait_at_the_blame(context_.topology, route, position) : wait_at(position, route.size());
+  const bool is_enforced = !observes() && was_barred(route, wait) == Barred::kThroughout;
+  // The router before this one gives no credit until it too has heard that a link was taken out.
+  if (refusal == Drop::kBadRoute) {
+    return {refusal, is_enforced || context_.refusal_of(route, context_.known_to_all()) == Drop::kBadRoute};
+  }
+  if (is_enforced) return {refusal, true};
+  return {may_be_refused_further_on(route, position, wait) ? refusal : std::nullopt};
+}
+
+// The inner routers of our segments cannot have heard long before us, unless a link to them was down. But they do not
+// wait for a router that only observes.
+bool RouteFilter::may_be_refused_further_on(const Route& route, size_t position, Duration wait) const {
+  const size_t end = std::min<size_t>(position + context_.self.certificate.max_adjacent + 1, route.size() - 1);
+  for (size_t inner = position + 1; inner < end; ++inner) {
+    if (observes() && !context_.topology.node(route[inner]).observes_only) return true;
+    if (!context_.topology.was_up_since(route[inner - 1], route[inner], context_.known_to_all() - wait)) return true;
+  }
+  return false;
+}
+
+// Observers before this router give no credit for what it refuses until they have heard that it does.
+void RouteFilter::set_observe_only(bool observe_only) {
+  observes_until_ = observe_only ? Instant::max() : std::min(observes_until_, context_.clock.now());
+}
+
+// What a router learns before it has caught up, the others have long been enforcing.
+void RouteFilter::poll() {
+  const Instant now = context_.clock.now();
+  if (!has_blame_changed_ || barred_at_ > now - limits::kBarringTick) return;
+  has_blame_changed_ = false;
+  barred_at_ = context_.links.caught_up() ? now : Instant::never();
+  blocked_routes_.forget_before(now - limits::kBarringGrace - limits::kLongestBarring);
+  blocked_routes_.set(context_.ledger.excluded(), barred_at_);
+}
+
+}  // namespace tallymesh::forward

@@ -1,0 +1,243 @@
+#include "dataplane/link/link.h"
+#include "base/invariant.h"
+
+namespace tallymesh::link {
+
+std::string_view name_of(State state) {
+  constexpr std::array<std::string_view, 4> kNames = {"down", "syncing", "held", "up"};
+  return kNames[static_cast<size_t>(state)];
+}
+
+Link::Link(Context& context, const wire::Certificate::Link& terms)
+    : context_(context),
+      terms_(terms),
+      working_bps_(terms.capacity_bps),
+      health_(terms.capacity_bps),
+      handshake_(context, terms.neighbor),
+      next_complaint_(context.clock.now() + limits::kComplaintPause) {
+  set_terms(terms);
+}
+
+void Link::on_greeting(Bytes datagram) {
+  if (is_shut()) return context_.counters.count(Reject::kOverBudget);
+  if (health_.circuits.are_several()) {
+    const Instant now = context_.clock.now();
+    if (now < last_greeted_ + limits::kGreetingPause / 2 && std::ranges::equal(datagram, last_greeting_)) return;
+    last_greeting_.assign(datagram.begin(), datagram.end());
+    last_greeted_ = now;
+  }
+  const auto keys = handshake_.on_greeting(datagram);
+  if (!keys) return;
+  if (keys->is_renewal && session_) return session_->renew(*keys);
+  end_session("it began a new session");
+  complained_of_.reset();
+  peer_ = keys->peer;
+  peer_accepts_ = keys->peer_accepts;
+  peer_features_ = keys->peer_features;
+  const Incarnation before = std::exchange(context_.last_met[neighbor()], peer_);
+  const bool has_rebooted = before != Incarnation{} && before != peer_;
+  if (has_rebooted) health_.slowness = {};  // it was dead, and not slow
+  if (before == peer_) context_.overload.on_stall(slowness());
+  health_.circuits.restart();
+  follow_circuits();
+  session_ = std::make_unique<Session>(context_, wire::Certificate::Link{neighbor(), terms_.cost, capacity_bps()},
+                                       *keys, health_);
+  state_ = State::kSyncing;
+  ++context_.sessions_opened;
+  awaited_.on_session_opened();
+  context_.listener.on_session_opened(neighbor(), before != Incarnation{});
+}
+
+void Link::on_sealed(Bytes datagram) {
+  if (!session_) return context_.counters.count(Reject::kNoSession);
+  session_->on_datagram(datagram);
+  notice_rollback();
+}
+
+void Link::on_train(wire::Datagrams train, JoinedTrains* joined) {
+  if (session_ && session_->on_train(train, joined)) return notice_rollback();
+  for (const Bytes datagram : train) on_sealed(datagram);
+}
+
+void Link::notice_rollback() {
+  if (!session_->was_rolled_back()) return;
+  context_.listener.on_rollback(neighbor(), peer_.boot);
+  close("its two ends remember different datagrams, as if one was resumed from a snapshot");
+}
+
+void Link::on_synced() {
+  if (state_ == State::kSyncing) state_ = State::kHeld;
+}
+
+void Link::on_waste() {
+  if (waste_.take(context_.clock.now())) return;
+  shut_until_ = context_.clock.now() + limits::kDistrustTime;
+  close(why_not_up());
+}
+
+// A shortage of CPU that others share would only be made worse.
+void Link::on_late_packet() {
+  const Overload& overload = context_.overload;
+  const bool may_outlive_a_pause = limits::kMostDeadTimes * context_.dead_time > limits::kLifetime;
+  const bool has_waited =
+      (may_outlive_a_pause && overload.input_wait() > limits::kLifetime) || (session_ && session_->was_just_silent());
+  was_interrupted_ |= has_waited && !overload.has(kLagging | kShared);
+}
+
+void Link::poll() {
+  INVARIANT((state_ == State::kDown) == !session_);
+  if (is_asleep()) return void(health_.sleep.last_poll = context_.clock.now());
+  if (is_shut()) return;
+  handshake_.poll();
+  if (std::exchange(was_interrupted_, false)) return close("its packets expired in a pause or a silence");
+  if (!session_) return complain();
+  if (handshake_.has_expired()) return close("its keys could not be renewed");
+  if (const std::string_view why = session_->poll(); !why.empty()) return close(why);
+  if (health_.circuits.are_several()) follow_circuits();
+  if (state_ == State::kHeld && context_.caught_up && !is_held_down() && clocks_agree()) {
+    state_ = State::kUp;
+    up_since_ = context_.clock.now();
+    came_up_ = context_.clock.packet_time();
+    context_.listener.on_link_up(neighbor());
+  }
+  if (state_ == State::kUp) session_->sleep_if_idle();
+}
+
+bool Link::is_held_long() const {
+  const Instant now = context_.clock.now();
+  return state_ == State::kHeld && is_held_down() && now >= held_until_ - hold_down_ + limits::kHoldDownOfOnlyWay;
+}
+
+// Once for each obstacle, and seldom, since anyone can make one appear.
+void Link::complain() {
+  if (context_.clock.now() < next_complaint_ || complained_of_ == handshake_.obstacle()) return;
+  next_complaint_ = context_.clock.now() + limits::kComplaintPause;
+  complained_of_ = handshake_.obstacle();
+  context_.listener.on_link_blocked(neighbor(), why_not_up());
+}
+
+std::string_view Link::why_not_up() const {
+  if (is_shut()) return "it flooded us with control messages";
+  if (state_ == State::kDown) return describe(handshake_.obstacle());
+  if (state_ == State::kSyncing) return "the two ends are comparing ledgers";
+  if (state_ == State::kUp) return {};
+  if (context_.clock.now() < held_until_) return "it is held down after a failure";
+  if (is_held_down()) return "it lost large datagrams, and none has crossed since";
+  return context_.caught_up ? "it is still catching up, or its clock is too far from ours" : "we are still catching up";
+}
+
+Duration Link::time_full(Instant from, Instant to) const {
+  const uint64_t bytes = health_.fullness.carried(from, to);
+  const uint64_t capacity_bps = health_.fullness.capacity_bps();
+  if (!explains_overflow(bytes, capacity_bps)) return 0s;
+  return std::chrono::duration_cast<Duration>(8.0 * bytes / capacity_bps * 1s);
+}
+
+// The meter sees nothing of them. It takes two steps, as one datagram shows it no rate.
+void Link::on_discarding() {
+  health_.discards_until = context_.clock.now() + limits::kRepairTime;
+  FullnessMeter& meter = health_.fullness;
+  if (meter.capacity_bps() == 0) meter.set_capacity(requested_bps_);
+  const auto half =
+      static_cast<size_t>(static_cast<double>(meter.capacity_bps()) / 8 * seconds(limits::kRepairTime / 2));
+  meter.add(context_.clock.now(), half);
+  meter.add(context_.clock.now(), half);
+}
+
+// A link is held so that one side steps. Within one partition none may, and to hold it for longer would gain nothing.
+bool Link::clocks_agree() const {
+  const auto reading = clock_reading();
+  if (!reading || !reading->is_caught_up || !reading->is_usable()) return false;
+  return !reading->is_beyond(limits::kFarOff) || context_.clock.now() >= session_->opened() + limits::kStepTime;
+}
+
+void Link::close(std::string_view why) {
+  end_session(why);
+  handshake_.on_session_closed();
+}
+
+void Link::end_session(std::string_view why) {
+  if (!session_) return;
+  session_->abandon();
+  session_.reset();
+  health_.sleep = {};
+  is_released_ = false;
+  next_complaint_ = context_.clock.now() + limits::kComplaintPause;
+  if (std::exchange(state_, State::kDown) != State::kUp) return;
+  // Each 10 s of being up halves what earlier failures have built up.
+  const Instant now = context_.clock.now();
+  const Duration remembered = hold_down_ / (int64_t{1} << std::min<int64_t>((now - up_since_) / 10s, 32));
+  hold_down_ = std::clamp(4 * remembered, limits::kFirstHoldDown, limits::kLongestHoldDown);
+  held_until_ = now + hold_down_;
+  ++failures_;
+  ++context_.counters.link_failures;
+  context_.listener.on_link_down(neighbor(), why);
+}
+
+void Link::set_terms(const wire::Certificate::Link& terms) {
+  const uint64_t before_bps = capacity_bps();
+  // By our own certificate alone, which the neighbour's queue never exceeds once it has heard of it.
+  if (std::exchange(terms_, terms).capacity_bps != terms.capacity_bps) {
+    health_.allowance = allowance_for(terms.capacity_bps);
+    health_.allowance_from = context_.clock.now() + limits::kDelta * 1s;
+  }
+  health_.circuits.certify(context_.self.certificate.circuits_to(neighbor()));
+  working_bps_ = find_working_bps();
+  follow_capacity(before_bps);
+}
+
+void Link::on_certified_by_peer(uint64_t capacity_bps) {
+  const uint64_t before_bps = this->capacity_bps();
+  peers_capacity_bps_ = capacity_bps;
+  follow_capacity(before_bps);
+}
+
+void Link::follow_capacity(uint64_t before_bps) {
+  if (capacity_bps() == before_bps) return;
+  health_.fullness.recertify(capacity_bps());
+  health_.pace = {};
+  if (session_) session_->recertify(capacity_bps());
+}
+
+uint64_t Link::find_working_bps() const {
+  const Circuits& circuits = health_.circuits;
+  return circuits.terms().empty() ? terms_.capacity_bps : wire::capacity_of(circuits.terms(), circuits.up());
+}
+
+// By what this router sees of them, and not by the neighbour's advertisement. So to plead overflow at a lower rate, a
+// neighbour must make a circuit fail at both ends, where that is logged.
+void Link::follow_circuits() {
+  const uint64_t before_bps = capacity_bps();
+  working_bps_ = find_working_bps();
+  if (capacity_bps() != before_bps) {
+    expect_at_most(requested_bps_);
+    if (session_) session_->resize(capacity_bps());
+    if (state_ == State::kUp) context_.listener.on_measured();
+  }
+  if (!session_ || context_.clock.now() < session_->opened() + limits::kOpeningGrace) return;
+  for (size_t circuit = 0; circuit < health_.circuits.terms().size(); ++circuit) {
+    const std::string_view why = health_.circuits.why_not_up(circuit);
+    if (why.empty() == ((told_down_ >> circuit & 1) == 0)) continue;
+    told_down_ ^= 1 << circuit;
+    context_.listener.on_circuit(neighbor(), circuit, why);
+  }
+}
+
+bool Link::send_message(Bytes message) {
+  if (!session_ || !session_->stream().write(message)) return false;
+  const wire::ControlKind kind = wire::kind_of(message);
+  awaited_.on_sent(kind);
+  context_.counters.control.messages.at(kind).add(message.size());
+  return true;
+}
+
+std::optional<Drop> Link::send_frame(const Origin& origin, Bytes frame, size_t data_bytes) {
+  if (strands_frames()) context_.listener.on_stranded(frame);
+  if (state_ != State::kUp) return Drop::kLinkDown;
+  // We may accept more than the neighbour does. What it refused would look like loss on the wire.
+  if (frame.size() > largest_frame_taken(peer_accepts_)) return Drop::kTooBig;
+  if (!session_->push(origin, frame, data_bytes)) return Drop::kOverflow;
+  return std::nullopt;
+}
+
+}  // namespace tallymesh::link

@@ -1,0 +1,243 @@
+#include "daemon/customers/copy_owner.h"
+
+#include <google/protobuf/io/gzip_stream.h>
+#include <google/protobuf/io/zero_copy_stream_impl_lite.h>
+
+#include "daemon/customers/copy_shelf.h"
+#include "daemon/store/state_files.h"
+#include "operator/files.h"
+#include "operator/key_files.h"
+#include "wire/signed.h"
+
+namespace tallymesh {
+namespace {
+
+constexpr size_t kFewestHolders = 2;         // one may lose its disk too
+constexpr Duration kHoldersPatience = 100s;  // then the next neighbour is used too
+constexpr Duration kTimeToSettle = 50s;      // for what has come back to be durable, before it is noted as had
+constexpr Duration kRecoveryEnds = 10min;
+constexpr size_t kBytesBetweenRetellings = 1 << 20;  // a holder drops its oldest pages
+constexpr double kLeastStepS = 16;
+constexpr size_t kBoxRoom = 4096;  // for its nonce and tag, and what does not compress
+
+// Its dates move with every slew of the clock, and only a step is news.
+uint64_t digest_of_harm(pb::Harm harm) {
+  harm.clear_revision();
+  harm.clear_first_at();
+  harm.set_last_at(std::floor(harm.last_at() / kLeastStepS));
+  return short_digest_of(harm.SerializeAsString());
+}
+
+uint64_t digest_of_ends(const FileOffsets& ends) {
+  std::string listing;
+  for (const auto& [file, end] : ends) listing += file.filename().string() + ' ' + std::to_string(end) + '\n';
+  return short_digest_of(listing);
+}
+
+// Records repeat their customers' names, which are most of their bytes.
+std::string compressed(const pb::CopyPage& page) {
+  namespace io = google::protobuf::io;
+  io::GzipOutputStream::Options options;
+  options.format = io::GzipOutputStream::ZLIB;
+  std::string bytes;
+  io::StringOutputStream out(&bytes);
+  io::GzipOutputStream zipped(&out, options);
+  page.SerializeToZeroCopyStream(&zipped);
+  zipped.Close();
+  return bytes;
+}
+
+// Only of what this router has made itself.
+bool decompress(const std::string& bytes, pb::CopyPage& page) {
+  google::protobuf::io::ArrayInputStream in(bytes.data(), static_cast<int>(bytes.size()));
+  google::protobuf::io::GzipInputStream unzipped(&in);
+  return page.ParseFromZeroCopyStream(&unzipped) && unzipped.ZlibErrorCode() >= 0;
+}
+
+}  // namespace
+
+CopyOwner::CopyOwner(const std::filesystem::path& folder, const crypto::Secret& secret, CustomerFiles& files,
+                     Effects effects)
+    : file_(folder / "copies.progress"),
+      box_(secret),
+      progress_box_(crypto::derive(secret, "progress")),
+      files_(files),
+      effects_(std::move(effects)),
+      recovered_ends_(files.recovered_ends()) {
+  requests_ = short_digest_of(as_text(fresh_secret())) >> 32;  // an answer may be to the process before
+}
+
+void CopyOwner::load_progress() {
+  pb::CopyProgressFile stored;
+  const auto text = progress_box_.decrypt(as_bytes(read_file_or_nothing(file_, 1 << 20)));
+  if (!text || !wire::parse(stored, as_bytes(*text))) return;
+  const bool is_as_saved = stored.recovered() == digest_of_ends(recovered_ends_);
+  for (const auto& [id, progress] : stored.holders()) {
+    if (!files_.has(progress.sent())) continue;  // so the disk has lost what the holder may still have
+    Holder& holder = holders_[wire::router_id(id)];
+    holder.place = progress.place();
+    if (is_as_saved && !progress.has_late_counts()) holder.told.position = progress.sent();
+  }
+}
+
+void CopyOwner::save(Instant now) try {
+  if (!is_unsaved_ || (recovered_at_ && now - *recovered_at_ < kTimeToSettle) || !files_.has_room()) return;
+  pb::CopyProgressFile stored;
+  for (const auto& [neighbor, holder] : holders_) {
+    if (holder.place.file() == 0) continue;
+    pb::CopyProgress& progress = (*stored.mutable_holders())[number(neighbor)];
+    *progress.mutable_place() = holder.place;
+    *progress.mutable_sent() = holder.told.position;
+    progress.set_has_late_counts(!holder.told.late.empty());
+  }
+  stored.set_recovered(digest_of_ends(recovered_ends_));
+  write_file(file_, progress_box_.encrypt(as_bytes(stored.SerializeAsString())));
+  is_unsaved_ = false;
+} catch (const std::system_error&) {
+  // The next round tries again.
+}
+
+// Only the new bytes, so a holder that plays old pages again cannot have more than those sent to the others.
+void CopyOwner::note_late_counts() {
+  if (!std::exchange(may_have_late_counts_, false)) return;
+  const FileOffsets before = std::exchange(recovered_ends_, files_.recovered_ends());
+  FileOffsets late;
+  for (const auto& [file, end] : recovered_ends_) {
+    const uintmax_t old_end = before.contains(file) ? before.at(file) : 0;
+    if (end != old_end) late[file] = old_end < end ? old_end : 0;
+  }
+  const auto add_to = [&](Told& told) {
+    std::erase_if(told.late, [&](const auto& one) { return !recovered_ends_.contains(one.first); });
+    if (told.position.file().empty()) return;  // all is yet to be sent
+    for (const auto& [file, offset] : late) {
+      uintmax_t& unsent = told.late.try_emplace(file, offset).first->second;
+      unsent = std::min(unsent, offset);
+    }
+  };
+  for (auto& [neighbor, holder] : holders_) {
+    add_to(holder.told);
+    if (holder.telling) add_to(*holder.telling);
+  }
+}
+
+bool CopyOwner::is_chosen(Instant now, RouterId neighbor) {
+  size_t before = 0;
+  for (const RouterId other : round_.neighbors) {
+    if (other == neighbor) return before < std::max(kFewestHolders, round_.liars + 1);
+    const auto& failing_since = holders_[other].failing_since;
+    before += !failing_since || now - *failing_since < kHoldersPatience;
+  }
+  return false;
+}
+
+void CopyOwner::begin_round(Instant now, Round round) {
+  round_ = std::move(round);
+  std::erase_if(holders_, [&](const auto& one) { return std::ranges::count(round_.neighbors, one.first) == 0; });
+  for (const RouterId neighbor : round_.neighbors) {
+    Holder& holder = holders_[neighbor];
+    if (!holder.is_open && !holder.failing_since) holder.failing_since = now;
+    if (!holder.is_open || holder.awaited != 0) continue;
+    holder.is_level ? send_page(now, neighbor) : ask(now, neighbor);
+  }
+  if (recovered_at_ && now - *recovered_at_ > kRecoveryEnds) files_.end_recovery();
+  save(now);
+}
+
+void CopyOwner::on_channel_opened(Instant now, RouterId neighbor) {
+  Holder& holder = holders_[neighbor];
+  holder.is_open = true;
+  holder.is_level = false;
+  holder.telling.reset();
+  ask(now, neighbor);
+}
+
+void CopyOwner::ask(Instant now, RouterId neighbor, std::string page) {
+  Holder& holder = holders_.at(neighbor);
+  if (!holder.failing_since) holder.failing_since = now;
+  pb::CopyMessage message;
+  message.set_number(holder.awaited = ++requests_);
+  *message.mutable_request()->mutable_after() = holder.place;
+  message.mutable_request()->set_page(std::move(page));
+  effects_.send(neighbor, message);
+}
+
+void CopyOwner::send_page(Instant now, RouterId neighbor) {
+  if (!is_chosen(now, neighbor)) return;
+  note_late_counts();
+  Holder& holder = holders_.at(neighbor);
+  const Told told = holder.told.bytes < kBytesBetweenRetellings ? holder.told : Told();
+  CustomerFiles::Slice slice = files_.slice_after(holder.told.position);
+  Told telling{.position = slice.end, .late = holder.told.late, .naming = told.naming, .bytes = told.bytes};
+  if (slice.records.empty()) slice = files_.take_recovered_slice(telling.late);
+  telling.is_all = slice.is_last && telling.late.empty();
+  pb::CopyPage page;
+  if (!slice.records.empty()) {
+    page.set_records(std::move(slice.records));
+    page.set_naming(slice.naming);
+    if (std::exchange(telling.naming, slice.naming) != slice.naming)
+      page.mutable_names()->Add(slice.names.begin(), slice.names.end());
+  }
+  for (const pb::Harm& harm : round_.harm) {
+    const uint64_t digest = digest_of_harm(harm);
+    telling.harm.insert(digest);
+    if (!told.harm.contains(digest)) *page.add_harm() = harm;
+  }
+  if (page.records().empty() && page.harm().empty()) return;
+  if (page.ByteSizeLong() + kBoxRoom > kLargestCopyPage) page.clear_names();  // answers then claim less
+  telling.bytes += page.records().size() + (page.records().empty() ? page.ByteSizeLong() : 0);
+  holder.telling = std::move(telling);
+  ask(now, neighbor, boxed(page));
+}
+
+std::string CopyOwner::boxed(const pb::CopyPage& page) {
+  const crypto::Digest digest = crypto::sha256(as_bytes(page.SerializeAsString()));
+  if (digest != last_box_.first) last_box_ = {digest, box_.encrypt(as_bytes(compressed(page)))};
+  return last_box_.second;
+}
+
+// What does not open is passed over: it is forged, damaged or under an earlier key.
+bool CopyOwner::take_page(Instant now, const std::string& page) {
+  const auto text = box_.decrypt(as_bytes(page));
+  pb::CopyPage opened;
+  if (!text || !decompress(*text, opened)) return true;
+  recovered_at_ = now;
+  may_have_late_counts_ = true;
+  const bool is_taken = files_.recover(opened);
+  effects_.on_recovered({opened.harm().begin(), opened.harm().end()});
+  return is_taken;
+}
+
+// Whatever does not go on at once is taken up by the next round.
+void CopyOwner::on_answer(Instant now, RouterId neighbor, const pb::CopyMessage& message) {
+  using Answer = pb::CopyMessage::Answer;
+  const auto found = holders_.find(neighbor);
+  if (found == holders_.end() || found->second.awaited == 0 || found->second.awaited != message.number()) return;
+  Holder& holder = found->second;
+  const Answer& answer = message.answer();
+  const std::optional<Told> telling = std::exchange(holder.telling, {});
+  holder.awaited = 0;
+  holder.is_level = answer.outcome() == Answer::NOTHING_MORE || answer.outcome() == Answer::STORED;
+  if (answer.outcome() != Answer::NO_ROOM) holder.failing_since.reset();
+  const auto move_to = [&](const pb::CopyPlace& place) {
+    holder.place = place;
+    holder.place.DiscardUnknownFields();
+    is_unsaved_ = true;
+  };
+
+  if (answer.outcome() == Answer::NOTHING_MORE && holder.unprompted_pages.take(now)) {
+    send_page(now, neighbor);
+  } else if (answer.outcome() == Answer::STORED && telling) {
+    move_to(answer.place());
+    holder.told = *telling;
+    telling->is_all ? save(now) : send_page(now, neighbor);
+  } else if (answer.outcome() == Answer::NEXT_PAGE && take_page(now, answer.page())) {
+    move_to(answer.place());
+    ask(now, neighbor);
+  } else if (answer.outcome() == Answer::UNKNOWN_PLACE && holder.fresh_starts.take(now)) {
+    move_to({});
+    holder.told = {};
+    ask(now, neighbor);
+  }
+}
+
+}  // namespace tallymesh

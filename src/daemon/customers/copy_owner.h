@@ -1,0 +1,86 @@
+// Keeps a copy of this router's counts, and of who was hurt, at f + 1 neighbours, and takes back from any neighbour
+// what its own disk lacks. See journal/copies-at-neighbors.md.
+//
+// A holder has a row of pages, and stores a new one only behind the last. So an owner that has forgotten some, by a
+// lost disk, an old one or a snapshot, is handed them before it can go on, and never needs to know that it forgot.
+#pragma once
+
+#include <set>
+
+#include "base/pacing.h"
+#include "crypto/box.h"
+#include "daemon/customers/customer_files.h"
+
+namespace tallymesh {
+
+// All of it runs on the thread that uses the files.
+class CopyOwner {
+ public:
+  struct Effects {
+    std::function<void(RouterId holder, const pb::CopyMessage&)> send;
+    // A page has come back. Its counts are written, and still need a sync.
+    std::function<void(std::vector<pb::Harm>)> on_recovered;
+  };
+  struct Round {
+    std::vector<RouterId> neighbors;  // the first that answer and have room are the holders
+    std::vector<pb::Harm> harm;
+    size_t liars = 0;  // f
+  };
+
+  CopyOwner(const std::filesystem::path& folder, const crypto::Secret& secret, CustomerFiles& files, Effects effects);
+
+  // Before all else. Without it, all pages are fetched and all records sent again.
+  void load_progress();
+  // Earlier requests may never be answered.
+  void on_channel_opened(Instant now, RouterId neighbor);
+  void on_answer(Instant now, RouterId neighbor, const pb::CopyMessage& message);
+  // Sends what is new.
+  void begin_round(Instant now, Round round);
+
+ private:
+  // What a holder has, or will have once it has stored the page that is on its way.
+  struct Told {
+    pb::CopyProgress::Position position;
+    FileOffsets late;  // but for what has come back since, which may lie before that position
+    std::set<uint64_t> harm;
+    std::optional<uint64_t> naming;
+    size_t bytes = 0;  // since it was told all harm and names
+    bool is_all = true;
+  };
+  struct Holder {
+    pb::CopyPlace place;
+    Told told;
+    std::optional<Told> telling;
+    bool is_open = false;
+    bool is_level = false;  // it has no page that we lack, and has room
+    uint64_t awaited = 0;   // the number of a request, or 0
+    std::optional<Instant> failing_since;
+    // A liar's few bytes must not buy a page each, nor all pages again.
+    TokenBucket unprompted_pages{1.0 / 60, 2};
+    TokenBucket fresh_starts{1.0 / 3600, 2};
+  };
+
+  void save(Instant now);
+  void note_late_counts();
+  bool is_chosen(Instant now, RouterId neighbor);
+  void ask(Instant now, RouterId neighbor, std::string page = {});
+  void send_page(Instant now, RouterId neighbor);
+  std::string boxed(const pb::CopyPage& page);
+  bool take_page(Instant now, const std::string& page);
+
+  std::filesystem::path file_;
+  crypto::Box box_;
+  crypto::Box progress_box_;
+  CustomerFiles& files_;
+  Effects effects_;
+  Round round_;
+  std::map<RouterId, Holder> holders_;
+  uint64_t requests_ = 0;
+  bool is_unsaved_ = false;
+  std::optional<Instant> recovered_at_;
+  FileOffsets recovered_ends_;  // as far as the holders' `late` accounts for them
+  bool may_have_late_counts_ = false;
+  std::pair<crypto::Digest, std::string> last_box_;  // holders that are level get the same page
+};
+
+}  // namespace tallymesh

@@ -1,0 +1,106 @@
+// tallyd's own routes into the TUN device. The kernel does not tell of every one that goes, so none is taken to be
+// there: a thread compares what is wanted with what the kernel lists, every second or so and whenever there is news.
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+
+#include <condition_variable>
+#include <thread>
+
+#include "daemon/exposed_next_hops.h"
+#include "daemon/kernel/discard_routes.h"
+#include "daemon/kernel/last_resorts.h"
+#include "daemon/kernel/source_addresses.h"
+#include "operator/daemon_config.h"
+
+namespace tallymesh {
+
+class OwnRoutes {
+ public:
+  using Prefixes = std::vector<wire::Prefix>;
+  using Alarm = std::function<void(const std::string&)>;  // for any thread
+
+  // The host's own routes to the same prefix must win, also those that FRR has yet to install. It takes the top byte of
+  // a kernel route's metric for its distance, which is 254 here.
+  static constexpr uint32_t kMetric = 4'270'000'000;
+  // A route that names a source goes with that address. So it is a second one, and customers never miss theirs.
+  static constexpr uint32_t kMetricWithSource = kMetric - 1;
+  // The second one has the metric LastResorts::kRank instead, source or not, where it must beat such a route.
+  static bool is_own(uint32_t metric) {
+    return metric == kMetric || metric == kMetricWithSource || metric == LastResorts::kRank;
+  }
+
+  OwnRoutes(unsigned device, const DaemonConfig& config, Alarm alarm);
+  // Returns once the kernel has the routes.
+  void start();
+
+  // These three may take seconds. The first throws if the kernel refuses a new route, and leaves all as it was; but a
+  // host without IPv6 goes without those routes.
+  void reconfigure(const DaemonConfig& config);
+  void set_certified_to_others(Prefixes prefixes);
+  // Those are all that the mesh has, so the discard routes of an earlier run need no longer wait for others.
+  void on_all_known();
+
+  // These never wait.
+  void on_news();
+  void on_device_back() { is_device_back_ = true; }
+  void add_last_resorts(const LastResorts& news);
+  void set_other_ways(OtherWays ways);
+  OtherWays other_ways();
+  void on_frr_seen();
+  bool awaits_all() const { return awaits_all_; }
+  // Whether a route has gone since the last call. Other programs' routes may have gone with it, as silently.
+  bool take_loss() { return has_lost_.exchange(false); }
+
+ private:
+  struct Terms {
+    explicit Terms(const DaemonConfig& config);
+
+    Prefixes routes;
+    Prefixes fallbacks;
+    Prefixes certified;
+    Prefixes neighbors;
+    bool learns = false;
+    bool splits = false;
+  };
+
+  void follow(const std::stop_token& stop);
+  void await_news(const std::stop_token& stop, Duration pause);
+  bool read_last_resorts();
+  void withdraw();
+  void look_and_report();
+  std::string look(bool is_trial);
+  Prefixes wanted_prefixes(const LastResorts& last_resorts);
+  std::string put_discards_under(const Prefixes& prefixes, const LastResorts& last_resorts);
+  std::vector<PlainRoute> read_own_routes() const;
+  std::string put_null_routes_under(const Prefixes& exposed);
+  MeshSources mend_addresses();
+  void serve_translation(MeshSources& sources);
+
+  unsigned device_;
+  Alarm alarm_;
+  std::mutex mutex_;  // for these twelve, and held through a look
+  Terms terms_;
+  Prefixes others_;
+  DiscardRoutes discards_;
+  absl::flat_hash_set<wire::Prefix> held_;  // by the kernel after the last look
+  absl::flat_hash_set<wire::Prefix> refused_;
+  absl::flat_hash_set<wire::Prefix> weighed_;  // the host's routes by which that look split aggregates
+  std::optional<LastResorts> last_resorts_;
+  bool is_first_look_ = true;
+  std::string last_refusal_;
+  bool may_have_null_routes_ = true;
+  bool is_translation_unserved_ = false;
+  std::atomic<bool> has_seen_frr_ = false;
+  std::atomic<bool> awaits_all_ = true;
+  std::atomic<bool> has_lost_ = false;
+  std::atomic<bool> is_device_back_ = false;
+  std::mutex news_mutex_;  // for these four
+  std::condition_variable_any news_;
+  bool has_news_ = false;
+  std::optional<LastResorts> unread_last_resorts_;
+  OtherWays other_ways_;
+  std::jthread thread_;
+};
+
+}  // namespace tallymesh

@@ -1,0 +1,95 @@
+#include "daemon/kernel/source_addresses.h"
+
+#include <algorithm>
+#include <fstream>
+
+#include "daemon/kernel/interfaces.h"
+#include "daemon/kernel/netlink.h"
+
+namespace tallymesh {
+namespace {
+
+// Both are every host's own already. A far end tells a borrowed address from the operator's, who may add the same.
+constexpr wire::Address kPlaceholder{0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0xff, 0xff, 127, 0, 74, 75};
+constexpr wire::Address kFarEndOfBorrowed{0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0xff, 0xff, 127, 0, 74, 76};
+
+enum class Fitness { kOnlyOurs, kSharedSubnet, kSharedAddress, kUnfit };  // the best first
+
+wire::PrefixTable<int> lengths_of(std::span<const wire::Prefix> prefixes) {
+  wire::PrefixTable<int> lengths;
+  for (const wire::Prefix& prefix : prefixes) lengths.insert(prefix, prefix.length);
+  return lengths;
+}
+
+// Of the devices that have an address, FRR takes the first by name.
+bool may_be_borrowed(const AssignedAddress& one, unsigned tun) { return device_name(one.device) <= device_name(tun); }
+
+}  // namespace
+
+MeshSources sources_into_mesh(std::span<const AssignedAddress> addresses, unsigned tun,
+                              std::span<const wire::Prefix> own, std::span<const wire::Prefix> others) {
+  const auto ours = lengths_of(own);
+  const auto theirs = lengths_of(others);
+  const auto fitness = [&](const AssignedAddress& one) {
+    const int length = ours.find(one.address).value_or(-1);
+    const int rival = theirs.find(one.address).value_or(-1);
+    if (one.is_deprecated || length < 0 || rival > length) return Fitness::kUnfit;
+    if (rival < length) return Fitness::kOnlyOurs;
+    return length < 128 ? Fitness::kSharedSubnet : Fitness::kSharedAddress;
+  };
+  std::vector<AssignedAddress> ipv4, ipv6;
+  for (const AssignedAddress& one : addresses) {
+    if (!one.is_global || one.is_tentative || is_lent(one.subnet)) continue;
+    if (wire::is_ipv4(one.address)) {
+      ipv4.push_back(one);
+    } else if (!one.is_deprecated) {
+      ipv6.push_back(one);
+    }
+  }
+  const auto rank = [&](const AssignedAddress& one) {
+    return one.device == tun ? std::nullopt : std::optional(fitness(one));
+  };
+  MeshSources sources;
+  if (!ipv4.empty()) {
+    const AssignedAddress best = std::ranges::min(ipv4, {}, rank);
+    (may_be_borrowed(best, tun) ? sources.borrowed : sources.ipv4) = best.address;
+    sources.is_certified = fitness(best) != Fitness::kUnfit;
+  }
+  if (!ipv6.empty()) {  // the kernel takes the device's own, or else any
+    const AssignedAddress best = std::ranges::min(ipv6, {}, rank);
+    if (best.device != tun && rank(best) < rank(std::ranges::max(ipv6, {}, rank))) sources.ipv6 = best.address;
+  }
+  return sources;
+}
+
+// A device that loses its last address loses its routes. One borrowed address would also take a second along, as they
+// have the same far end. So the placeholder stands in between.
+void lend_address(std::span<const AssignedAddress> addresses, unsigned tun, std::optional<wire::Address> borrowed) {
+  std::vector<wire::Address> lent;
+  for (const AssignedAddress& one : addresses) {
+    if (one.device == tun && is_lent(one.subnet)) lent.push_back(one.address);
+  }
+  if (lent == std::vector{borrowed.value_or(kPlaceholder)}) return;
+  const std::string what = "change the address of " + device_name(tun);
+  add_address(tun, kPlaceholder, kPlaceholder, what);
+  for (const wire::Address& old : lent) {
+    if (old != kPlaceholder) remove_address(tun, old, kFarEndOfBorrowed, what);
+  }
+  if (!borrowed) return;
+  add_address(tun, *borrowed, kFarEndOfBorrowed, what);
+  remove_address(tun, kPlaceholder, kPlaceholder, what);
+}
+
+bool is_frr_running() {
+  std::ifstream sockets("/proc/self/net/unix");
+  for (std::string line; std::getline(sockets, line);) {
+    if (line.find("/zserv") != std::string::npos) return true;
+  }
+  return false;
+}
+
+bool is_lent(const wire::Prefix& subnet) {
+  return subnet == wire::Prefix{kPlaceholder, 128} || subnet == wire::Prefix{kFarEndOfBorrowed, 128};
+}
+
+}  // namespace tallymesh
