@@ -54,7 +54,7 @@ Two fingerprints are only ever compared within one router. Take two inputs that 
 
 So two stamps agree with a chance of at most 2^-63, also after the neighbour's number is folded in. Two packets of one stamp, of which the log keeps 56 bits, agree with 2^-56 + 2^-64.
 That is less than before with AVX-512, where GHASH was cut short, and it no longer rests on HighwayHash. An attacker learns only whether a try has collided.
-Tests compare the vector code with the portable one. They cannot show the bound, and no second reader has checked this argument yet.
+Tests compare the vector code with the portable one. They cannot show the bound. [A second reader](second-reading-speed.md) has checked this argument against the code, and found no fault.
 
 ## Sending without a copy
 

@@ -23,7 +23,7 @@ FRR did the same by a last resort of the kernel's for 10.0.0.0/8. By the kernel'
 **Cost.** Two routes for each such next hop, or three with a source. They come up to about a second after FRR's first route by it, or after the shorter route. A search of the copy of the kernel's table runs on the loop, at most twice a second while routes change.
 A floating static route of FRR's does not carry such an address unless `fallback_routes` names it.
 
-**Why nothing mends BIRD.** No second reader has checked this. BIRD without `learn` reads no route of the kernel's, and need export none but BGP's. Take two hosts. On the first, BIRD has a shorter route to the next hop, by the uplink.
+**Why nothing was thought to mend BIRD.** BIRD without `learn` reads no route of the kernel's, and need export none but BGP's. Take two hosts. On the first, BIRD has a shorter route to the next hop, by the uplink.
 On the second it has none, but a second path to the prefix by the same uplink, which is meant to take over.
 
 - *Before the stop,* both kernels hold the same routes. So an alarm would be raised on both or on neither, and also on every host that has the manual's null route.
@@ -31,3 +31,6 @@ On the second it has none, but a second path to the prefix by the same uplink, w
 - *To prevent the change,* BIRD must not see the device go, which is its only input. Then the second host never learns that its edge has stopped: its announcements and static routes stay, and so does the device for `fallback_routes`.
 
 The same two hosts can be built with FRR, with `resolve-via-default` on the first. But a null route for every next hop would mend that, and cost the second host only its hold time, which is no proof.
+
+**The argument, tried.** **It is no proof for BIRD either, so this stays a known issue.** A second reader agrees that the kernel does not tell the two hosts apart. But BIRD's control socket does, so an alarm is possible.
+And a firewall set whose entries expire after the hold time would cost the second host only that time, as with FRR. Neither was built.

@@ -73,8 +73,11 @@ A roll call of the neighbours mends only the router that stood still alone, and 
 The bug is about a G that is connected again. There R could send nothing, and only wait with each answer until sessions have had time to open and a record to be flooded. By then it has what it missed, or is really cut off.
 That would add seconds to every status and scrape, and 20 s to cover the slowest flood. It is a poor trade for an answer that has its true date, and was not tried. But a cost in time is no proof.
 
-**Why waiting does not mend it either.** No second reader has checked this. A wait moves the question, and not the answer. Whatever R does for a question, be it a wait of any length or a quorum, there is a last input that it takes before it answers. Put the pause just behind that input.
+**Why waiting does not mend it either.** A wait moves the question, and not the answer. Whatever R does for a question, be it a wait of any length or a quorum, there is a last input that it takes before it answers. Put the pause just behind that input.
 R then resumes, connected, and says `running` with its old verdicts, having had the very inputs of a run without a pause. A reader who asks ten times a second gets as many such answers after the pause as without the wait: they are those to earlier questions.
 So no router can give an answer that is true *when it arrives*, which is what the expected failure demands. It can only give one that is true of a time that it names, as it does.
 
 A wait would add that this time is later than the question. A reader with a clock that ran on can check that by the date, and ask again. One that stood still with R has `tally`, whose answers take a quorum's signatures on a fresh number.
+
+**That argument, tried.** **It is no proof, so this stays a known issue.** A second reader agrees that an answer to a question from *before* the pause can be old when it arrives. But that holds for any system.
+The bug, and its test, ask only *after* the pause, and a wait would mend those answers. The test demands more only because its `status()` cannot wait.

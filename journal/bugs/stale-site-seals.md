@@ -62,4 +62,7 @@ Those who hear under half of their partition for its refusals cannot know what t
 **Cost.** It trades a wrong seal for a wait, and the wait can be a liar's doing. Once a mesh has had a rotation, liars that lie on every way from some routers to half of the mesh can stop those routers' seals and answers, until `tally resume` is given to each, and again with each new claim.
 Forwarding and exclusion go on. Such liars could always cut those routers off, or withhold verdicts from them without a word. Nothing changes while no record is refused.
 
+**A second reader** found that the manual says what the code does. But a liar has only to claim that it may have an old key, so after a rotation two of them can do to a ring what sank the patch above.
+That narrows frozen promise 18, that a router with a neighbour goes on sealing. At the time of that reading a convicted liar could do it too, and no test or attacker made the claim.
+
 **What is left** is the lost key, where a running router gets the very bytes that a forger could send it. To wait there would let liars do the same in every mesh.
