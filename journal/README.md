@@ -40,7 +40,7 @@ written, so they name mechanisms and files that are gone.
 | [penalty.md](penalty.md) | One penalty for bad wires, failing links and lossy segments, and a shortage of CPU without votes | Stands |
 | [epochs.md](epochs.md) | Agreement without a quorum, and its model | Stands. Its registers were replaced by [ledger](ledger.md) |
 | [seal-wait.md](seal-wait.md) | A seal waits 20 s, and half of the guard against lag stays | Stands. Amends [epochs](epochs.md) |
-| [fragile-limits.md](fragile-limits.md) | Two limits of scenarios hold only for one draw, and two changes keep that draw | Open |
+| [fragile-limits.md](fragile-limits.md) | Two limits of scenarios held only for one draw, and why | Stands |
 | [whole-stores.md](whole-stores.md) | A mark in memory proves a store whole; without one, a mesh waits for every router or for the operator | Stands. Replaces the 10 s rule, "most of the mesh" and the reading of SQLite's log |
 | [the-operators-word.md](the-operators-word.md) | No history begins by itself, and only a router's own host bears out the time | Stands. Replaces the closed island of [whole-stores](whole-stores.md), and the witnesses of [knowing-the-time](knowing-the-time.md) |
 | [ledger.md](ledger.md) | Slots for verdicts without blame, convictions that last, and a flooder that the mesh does not multiply | Stands |
@@ -71,9 +71,12 @@ written, so they name mechanisms and files that are gone.
 | [starving-flows.md](starving-flows.md) | Seven mistakes that starved flows, which packet a queue drops, and trunk reservation | **Replaced** by [steering](steering.md), [queue](queue.md) and [suspects](suspects.md) |
 | [congestion.md](congestion.md) | Displaced traffic, fair queues, and control bytes under loss | **Replaced** by [steering](steering.md) and [queue](queue.md). Fair queueing between ingresses stays |
 | [fast-reroute.md](fast-reroute.md) | Leaving a silent link before it is down, and the loss of three sites | Stands, but what was stranded is now sent again |
+| [dark-sites.md](dark-sites.md) | Leaving a failed site whole, without giving two liars a lever | Stands |
 | [circuits.md](circuits.md) | Parallel circuits and bundles as one link | Stands |
 | [features.md](features.md) | Version 7 as the last flag day | Stands |
 | [claimants.md](claimants.md) | Why `honest-storm` starved its stream, and a count for each ingress that claims victims | Stands |
+| [equal-parts.md](equal-parts.md) | A claim gets its third of a thin link, and takes nothing from a modest ingress | Stands. Amends [claimants](claimants.md) |
+| [acquittals.md](acquittals.md) | Copies of the victim's packets acquit any suspect, within a budget | Stands. Amends [suspicion](suspicion.md) |
 | [thin-links.md](thin-links.md) | Why `excuses` failed: shunning crowded thin links, or one attacker never struck | Both are mended |
 | [costs-0.4.0.md](costs-0.4.0.md) | What the fixes of 0.4.0 cost Harrowgate as 640 processes | No promise breaks. By medians of three noisy pairs, a hop takes 2.5% more CPU, loss is 15.3% against 10.6%, and bypass 0.68 s against 0.50 |
 | [repeats.md](repeats.md) | Fast reroute that keeps flows in order | Stands |
@@ -116,12 +119,18 @@ written, so they name mechanisms and files that are gone.
 | [trains.md](trains.md) | One number for up to 64 KB, one hash for tag and checksum, one socket, and link state fetched ahead | Stands. Adds to [offloads](offloads.md) |
 | [packet-path.md](packet-path.md) | Batches that fetch ahead, slates for the census, and how many passes a packet needs | Stands. The aim of 300 ns is missed |
 | [packet-pipeline.md](packet-pipeline.md) | Fetching ahead in steps, cheaper hashes and signatures, and what grows after an attack | Stands. Replaces the batches and the log of packet-path.md. The aim of 16 cores is missed |
-| [hashes.md](hashes.md) | Which hash reads a packet, on processors without AVX-512 | Stands |
+| [hashes.md](hashes.md) | Which hash reads a packet, on processors without AVX-512 | Partly replaced by [vector-hashes](vector-hashes.md) |
+| [vector-hashes.md](vector-hashes.md) | Our own GHASH and NH, sending without a copy, and the firewall's sets; AEGIS and others as patches | Stands |
+| [forwarding-table.md](forwarding-table.md) | One cache line for each route, and a probed table of prefixes | Stands. Overturns a choice of [packet-pipeline](packet-pipeline.md) |
+| [searches.md](searches.md) | Cheaper path searches with the same results, one budget for them, and a trace on a full link | Stands |
+| [findings-by-offers.md](findings-by-offers.md) | Offers halve the bytes of records, but cost customers packets | Taken back |
 | [compiler.md](compiler.md) | A recorded profile, optimisation across libraries, and a cheaper hash for the log | Stands |
 | [starved-routers.md](starved-routers.md) | Why the last router heard of blame so late on full cores, and what shedding more costs | Stands. Changes the shedding of overload.md |
 | [the-dip.md](the-dip.md) | Why 640 processes that fit at rest ran out of CPU in an attack: one disk, the turn, shedding and the scheduler | Stands. Replaces the weights and last runs of harrowgate-costs.md |
 | [twelve-cores.md](twelve-cores.md) | Why 640 routers collapsed on a third of their cores, and why an accused router was never named | Stands |
-| [collapse.md](collapse.md) | What makes 640 routers collapse: three loops, 21 runs, and five cures to try | Open: no cure is built |
+| [collapse.md](collapse.md) | What makes 640 routers collapse: three loops, 21 runs, and five cures to try | The cures are in [doing-less](doing-less.md) |
+| [doing-less.md](doing-less.md) | A late router does less: the cures for the collapse, two more causes, and what each gains | Stands. Seals come back too late |
+| [where-the-time-goes.md](where-the-time-goes.md) | Each phase of the main job at half, 90% and all of 640 routers, its limit, and why the edges are last | Measurements. The aims are missed |
 | [working-memory.md](working-memory.md) | Heap that is touched before the router starts, and mimalloc | Stands |
 | [threads.md](threads.md) | Several threads round one router, whole trains, the roofline, and a trial of bundles | Stands. Its targets are missed |
 | [backpressure.md](backpressure.md) | A transit router that is sent more than its processor can carry | Stands |
@@ -138,6 +147,7 @@ written, so they name mechanisms and files that are gone.
 | [seeds.md](seeds.md) | Tests that count failures over many seeds, and a random stream for each part | Stands |
 | [fuzzing.md](fuzzing.md) | Hostile bytes from a peer that holds a real key | Stands |
 | [flaky-tests.md](flaky-tests.md) | Tracing the tests and promises that failed now and then | Three causes found, one likely, and three not |
+| [flaky-tests-0.4.0.md](flaky-tests-0.4.0.md) | The same for 0.4.0, with routers paused at random | Six causes found, and five tests left |
 | [gate.md](gate.md) | Making `scripts/test` fast: unity builds, one graph of jobs, linters | Stands. The aims of 15 and 5 minutes are missed |
 | [simulator.md](simulator.md) | A scenario in virtual time | Stands. Links are now sized as in [queue](queue.md) |
 | [simulator-at-scale.md](simulator-at-scale.md) | 10,000 routers in one process, and a price for their CPU | Stands |
@@ -145,6 +155,8 @@ written, so they name mechanisms and files that are gone.
 | [lab.md](lab.md) | A scenario as real processes | Stands |
 | [operator-view.md](operator-view.md) | What the operator sees | Stands |
 | [noc.md](noc.md) | Asking routers over TLS, and asking 3,200 of them | Stands |
+| [page-login.md](page-login.md) | TLS and a login for the page | Stands |
+| [checked-roll-outs.md](checked-roll-outs.md) | `tally diff`: each router tells of its own files | Stands |
 | [operator-keys.md](operator-keys.md) | Keys made on routers, replacing the operator's key, and a faster `keygen` | Stands, but for where the list comes from |
 | [operators-folder.md](operators-folder.md) | One lock and one commit for the operator's folder, and a rotation that asks the routers | Stands |
 | [dead-certificates.md](dead-certificates.md) | One answer to whether a certificate's word still counts | Stands |
@@ -162,9 +174,11 @@ written, so they name mechanisms and files that are gone.
 | [runs-edge-and-hosts.md](runs-edge-and-hosts.md) | A tester's trials of the edge, the host and the operator's orders in 0.4.0 | A record |
 | [runs-seals-and-answers.md](runs-seals-and-answers.md) | A tester's trials of seals, answers, dates and the upgrade to 0.4.0 | A record |
 | [second-reading-0.4.0.md](second-reading-0.4.0.md) | A second reading of the tests that 0.4.0 edited: what was mended, and what stays looser | A record |
+| [second-reading-speed.md](second-reading-speed.md) | A second reading of the quicker hashes, tables and cures, and of the tests that they edited | A record |
 | [last-check-0.3.0-speed.md](last-check-0.3.0-speed.md) | 640 processes and one router's transit, before and after the fixes of 0.3.0 | Measurements. The 640 are slower, and the cause is not known |
 | [last-check-0.3.0-promises.md](last-check-0.3.0-promises.md) | The promises, checked from outside after the last fixes of 0.3.0 | A record of 529ba299 |
 | [manual.md](manual.md) | One page of 118 KB becomes a design, a protocol and a policy | Stands |
+| [the-move.md](the-move.md) | Folders for two planes, and the field's words in the code | Stands. The boundary is not built |
 | [incident-drill.md](incident-drill.md) | A newcomer's drill | A record of the first version |
 
 ## Bugs
