@@ -179,15 +179,14 @@ void Readiness::catch_up() {
                                               lacked_history_ ? ", but only to forward: none has a history" : ""));
 }
 
-// A seal's wait allows for a mesh that is short of CPU. But in a storm, records may queue for as long as it lasts, here
-// or at a slow neighbour. Outside one, an attacker could stop the sealing by acting slow. A neighbour that has
-// been given up seems slow for a while, but no record waits for it.
 bool Readiness::may_flooding_be_behind() {
-  const auto is_slow = [](const auto& link) { return link->session() && link->slowness() > limits::kNoticeablePause; };
-  const bool is_queueing = links_.overload().has(link::kStorm) &&
-                           (links_.overload().has(link::kLagging) || std::ranges::any_of(links_.all(), is_slow));
-  if (!is_queueing) kept_up_at_ = clock_.now();
-  return clock_.now() > kept_up_at_ + limits::kLaggingDelta;
+  std::vector<FloodingLag::SlowNeighbor> slow;
+  if (links_.overload().has(link::kStorm)) {  // each link costs time to ask
+    for (const auto& link : links_.all()) {
+      if (link->slowness() > limits::kNoticeablePause) slow.push_back({link->neighbor(), link->session() != nullptr});
+    }
+  }
+  return flooding_lag_.poll(clock_.now(), links_.overload().state(), slow);
 }
 
 void Readiness::decide_on_sealing() {

@@ -7,6 +7,7 @@
 #include "control/clock/time_source.h"
 #include "control/clock/timekeeper.h"
 #include "control/routing/topology.h"
+#include "control/sync/flooding_lag.h"
 #include "control/sync/history.h"
 #include "control/sync/ledger_sync.h"
 #include "manage/event_writer.h"
@@ -99,7 +100,7 @@ class Readiness {
   bool is_level_ = false;
   bool was_whole_mesh_ = false;  // when it became level
   bool lacked_history_ = false;
-  Instant kept_up_at_ = clock_.now();  // with a storm, if there was any
+  FloodingLag flooding_lag_{clock_.now()};
 };
 
 }  // namespace tallymesh
