@@ -64,5 +64,6 @@ Forwarding and exclusion go on. Such liars could always cut those routers off, o
 
 **A second reader** found that the manual says what the code does. But a liar has only to claim that it may have an old key, so after a rotation two of them can do to a ring what sank the patch above.
 That narrows frozen promise 18, that a router with a neighbour goes on sealing. At the time of that reading a convicted liar could do it too, and no test or attacker made the claim.
+A convicted router's claim no longer counts, and a conviction ends a wait that rested on it alone: `ARouterThatFeignsAnOldKey.*`. Against a liar that is not convicted, promise 18 stays narrowed.
 
 **What is left** is the lost key, where a running router gets the very bytes that a forger could send it. To wait there would let liars do the same in every mesh.

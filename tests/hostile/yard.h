@@ -35,12 +35,14 @@ class Yard {
       std::erase_if(to_say, [&](const auto& one) { return insider.send_control(one.first, as_bytes(one.second)); });
     }
     bool on_control_in(Insider&, RouterId, pb::Control& message) override { return !message.has_canvass(); }
+    void on_advertisement(pb::Advertisement& says) override { says.MergeFrom(lies); }
     bool step() { return steps_left > 0 && steps_left-- > 0; }
 
     RouterConfig config;
     std::optional<Router> router;
     std::deque<std::pair<RouterId, Buffer>> send_window;
     std::vector<std::pair<RouterId, std::string>> to_say;
+    pb::Advertisement lies;  // added to each of its own
     Disk written;
     Disk disk;  // what has been confirmed of that
     std::optional<uint64_t> ticket;
@@ -79,6 +81,7 @@ class Yard {
   }
 
   Node& operator[](char name) { return nodes_.at(name); }
+  static RouterId id_of(char name) { return static_cast<RouterId>(name - 'a'); }
   wire::OperatorKey old_key() const { return first_key_.public_key(); }
 
   void stop(std::string_view routers) {
@@ -128,8 +131,6 @@ class Yard {
   wire::OperatorKey latest_key;
 
  private:
-  static RouterId id_of(char name) { return static_cast<RouterId>(name - 'a'); }
-
   // The operator's word to the last router, once all have started without a history.
   void resume_if_all_wait() {
     if (std::ranges::any_of(nodes_, [](const auto& one) { return one.second.has_mark || !one.second.router; })) return;

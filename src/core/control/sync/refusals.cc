@@ -61,6 +61,8 @@ void Refusals::overrule() {
   overruled_ = topology_.refused();
   surveyed_.reset();
   blockers_.clear();
+  old_blockers_.clear();
+  were_old_blockers_.clear();
   hears_too_few_ = is_certain_ = was_certain_ = false;
   set_in_doubt(false);
 }
@@ -80,8 +82,16 @@ void Refusals::poll(bool was_absent, bool has_heard_all) {
   set_in_doubt(weigh(was_absent, has_heard_all));
 }
 
+bool Refusals::weigh_old_keys() {
+  if (!were_old_blockers_.empty() && has_voucher()) were_old_blockers_.clear();
+  were_old_blockers_.insert(old_blockers_.begin(), old_blockers_.end());
+  const auto is_convicted = [&](RouterId blocker) { return ledger_.excluded().is_convicted(blocker); };
+  return !std::ranges::all_of(were_old_blockers_, is_convicted);
+}
+
 bool Refusals::weigh(bool was_absent, bool has_heard_all) {
   was_certain_ = is_certain_ || (was_certain_ && !has_voucher());
+  if (weigh_old_keys()) return true;
   if (was_certain_ || senders_.size() > liars() || (hears_too_few_ && !ledger_.has_history())) return true;
   const bool has_witness = std::ranges::any_of(links_.all(), [&](const auto& link) {
     const bool may_know = !hears_too_few_ || ledger_sync_.standing_of(link->neighbor()) != pb::Control::NO_HISTORY;
@@ -113,10 +123,13 @@ void Refusals::survey() {
   blockers_.assign(blockers.begin(), blockers.end());
   hears_too_few_ = !border.empty() && 2 * heard.size() < largest_partition(topology_, self_);
   const auto may_be_old = [&](RouterId blocker) { return topology_.node(blocker).may_have_old_key; };
-  const bool is_behind_old_key =
-      hears_too_few_ && !self_.operator_key.retired().empty() && std::ranges::any_of(blockers_, may_be_old);
-  is_certain_ = is_behind_old_key || verdict::need_more_than(liars(), border);
-  was_certain_ &= 2 * heard.size() <= self_.certificate.mesh_size;
+  old_blockers_.clear();
+  if (hears_too_few_ && !self_.operator_key.retired().empty())
+    std::ranges::copy_if(blockers_, std::back_inserter(old_blockers_), may_be_old);
+  is_certain_ = verdict::need_more_than(liars(), border);
+  if (2 * heard.size() <= self_.certificate.mesh_size) return;
+  was_certain_ = false;
+  were_old_blockers_.clear();
 }
 
 // A store without a history needs no note, as it gains none meanwhile.

@@ -8,6 +8,7 @@
 //
 // Such a router says so, as does one without a history, which may be an old image. If the operator's key has ever been
 // replaced, those who hear under half of their partition for its refusals cannot know what they lack, and wait too.
+// That is its own word, which counts for nothing while it is convicted.
 #pragma once
 
 #include "control/flood/flooding.h"
@@ -50,6 +51,7 @@ class Refusals {
 
  private:
   bool weigh(bool was_absent, bool has_heard_all);
+  bool weigh_old_keys();
   size_t liars() const { return is_key_retired_ ? 0 : ledger_.f(); }
   bool may_have_old_key() const { return is_key_retired_ || !ledger_.has_history(); }
   void advertise();
@@ -65,6 +67,8 @@ class Refusals {
   const routing::Topology& topology_;
   std::set<RouterId> senders_;  // in their present sessions
   std::vector<RouterId> blockers_;
+  std::vector<RouterId> old_blockers_;    // those that may have an old key, if that is a reason to wait
+  std::set<RouterId> were_old_blockers_;  // and it has only been cut off from the rest since
   routing::Topology::Refused overruled_;
   bool hears_too_few_ = false;  // under half of its partition
   bool is_certain_ = false;     // what is refused on its way here cannot be put down to liars
