@@ -50,7 +50,7 @@ Loop B, on links with capacities: `--pps 2000 --simulate 0.009 --paused 0.33 --l
 With pauses of up to 2 s for a third of the time, on 0.004 cores, the old code never recovered, lost 25% and left one attacker unexcluded. With the first cures it lost 1.2%, and excluded all within 4.7 s.
 
 The rule for silence (cure 1) was not measured apart in the rig. `ALossJudge.PassesOverSilenceInAShortageOnlyWhileItStoodStill` shows it.
-Its test against a dropper that withholds summaries amid a shortage found that this took 62 s, beyond promise 2: the ninth interval waited for five questions of its own. Intervals that are still being asked about now complete the nine.
+Its test against a dropper that withholds summaries amid a shortage found that this took 62 s, beyond promise 2: the ninth interval waited for five questions of its own. Intervals that are still being asked about now complete the nine. A second reader found that one question was enough for that, even about an interval in which the judge stood still. It takes two, and no standstill.
 
 ## Real processes
 

@@ -56,6 +56,7 @@ class ALossJudge : public testing::Test {
     for (const Judgement::Charge& charge : judgement.charges) all.push_back(charge.offence);
     return all;
   }
+  static bool never(count::Interval) { return false; }
   count::Entry& last() { return segment_.entries.back(); }
 
   const Offences none_{};
@@ -164,11 +165,28 @@ TEST_F(ALossJudge, PassesOverLossInAShortageWhileEitherEndStoodStill) {
 
 TEST_F(ALossJudge, PassesOverSilenceInAShortageOnlyWhileItStoodStill) {
   const auto hear_nothing = [&](bool stood_still) {
-    return offences_in(next({.shortage = {.touched_span = true, .stood_still = stood_still}}).on_silence());
+    return offences_in(next({.shortage = {.touched_span = true, .stood_still = stood_still}}).on_silence(never));
   };
   for (int span = 1; span < limits::kSteadySpans; ++span) EXPECT_EQ(hear_nothing(false), none_);
   for (int span = 0; span < 20; ++span) EXPECT_EQ(hear_nothing(true), none_);
   EXPECT_EQ(hear_nothing(false), Offences{Offence::kSteadyLoss});
+}
+
+TEST_F(ALossJudge, CompletesASteadyLossOnlyWithIntervalsThatItAskedAboutTwiceAndDidNotStandStillIn) {
+  const auto offences_if_the_ninth = [&](uint8_t questions, bool stood_still) {
+    const Traffic losing{.lost = 100, .shortage = {.touched_span = true}};
+    judge_after(limits::kSteadySpans - 3, losing, losing);
+    next({});
+    last().questions = limits::kQuestions;
+    next({});
+    last().questions = questions;
+    const count::Interval ninth = last().interval;
+    const auto stood_still_in = [&](count::Interval interval) { return stood_still && interval == ninth; };
+    return offences_in(LossJudge(segment_, {ninth - 1, ninth}, losing.shortage).on_silence(stood_still_in));
+  };
+  EXPECT_EQ(offences_if_the_ninth(2, false), Offences{Offence::kSteadyLoss});
+  EXPECT_EQ(offences_if_the_ninth(1, false), none_);
+  EXPECT_EQ(offences_if_the_ninth(2, true), none_);
 }
 
 TEST_F(ALossJudge, ThatIsNotShortOfCpuForgivesNothingOnTheFarEndsWordThatItStoodStill) {
@@ -207,7 +225,7 @@ TEST_F(ALossJudge, LimitsABurstOnlyAfterSixIntervalsWithPacketsInItsOwnDirection
 TEST_F(ALossJudge, DebitsBothWaysOfASpanThatGetsNoAnswer) {
   next({.sent = 4});
   last().arrived.shares = {{6, 0}};
-  EXPECT_EQ(offences_in(again().on_silence()), heavy_);
+  EXPECT_EQ(offences_in(again().on_silence(never)), heavy_);
 }
 
 TEST_F(ALossJudge, TakesSilenceBehindFailingLinksForAFailure) {
@@ -227,7 +245,7 @@ TEST_F(ALossJudge, HoldsLostCountsOnlyAgainstASegmentThatIgnoredAQuestion) {
 TEST_F(ALossJudge, JudgesNoSpanTwice) {
   EXPECT_EQ(judge({}), none_);
   EXPECT_EQ(compare(again(), {.lost = 5000}), none_);
-  EXPECT_EQ(offences_in(again().on_silence()), none_);
+  EXPECT_EQ(offences_in(again().on_silence(never)), none_);
   EXPECT_EQ(offences_in(again().on_unreachable()), none_);
   EXPECT_EQ(offences_in(again().on_counts_lost(true)), none_);
 }

@@ -348,6 +348,7 @@ void Accounts::give_up(Segment& segment, Delays delays) {
   note_silence(segment);
   const int64_t for_delays = (2 * delays.elsewhere + limits::kSummaryRetry - 1ms) / limits::kSummaryRetry;
   const bool has_kept_failing = segment.ignored == Instant::max() && !segment.is_doubted();
+  const auto stood_still_in = [&](Interval interval) { return stood_still({interval, interval + 1}); };
   for (const Entry& entry : segment.entries) {
     const Span span{entry.interval, entry.interval + 1};
     const int64_t more = for_delays + entry.held;
@@ -359,8 +360,8 @@ void Accounts::give_up(Segment& segment, Delays delays) {
         continue;
       }
     }
-    enforce(segment,
-            has_kept_failing ? judge_of(segment, span).on_unreachable() : judge_of(segment, span).on_silence());
+    enforce(segment, has_kept_failing ? judge_of(segment, span).on_unreachable()
+                                      : judge_of(segment, span).on_silence(stood_still_in));
   }
   // Or a restart of the far end would be taken for a dropper's way out.
   const auto is_held = [](const Entry& entry) { return !entry.is_settled && entry.held > 0; };
@@ -379,7 +380,11 @@ LossJudge Accounts::judge_of(Segment& segment, Span span) const {
           {.touched_span =
                !entries.empty() && overload.had(link::kShortage, began(entries.front().interval) - limits::kLagMemory),
            .stalls_segment = overload.has(link::kShortage) && overload.has_stalled(segment.route[1]),
-           .stood_still = overload.stood_still(began(span.first), began(span.end) + limits::kLifetime)}};
+           .stood_still = stood_still(span)}};
+}
+
+bool Accounts::stood_still(Span span) const {
+  return context_.links.overload().stood_still(began(span.first), began(span.end) + limits::kLifetime);
 }
 
 void Accounts::enforce(const Segment& segment, const Judgement& judgement) {

@@ -76,6 +76,7 @@ class Accounts {
   void note_silence(count::Segment& segment) const;
   void write_off(count::Segment& segment, count::Span span);
   LossJudge judge_of(count::Segment& segment, count::Span span) const;
+  bool stood_still(count::Span span) const;  // while its packets were on their way
   void enforce(const count::Segment& segment, const Judgement& judgement);
   Instant began(count::Interval interval) const {
     return context_.clock.instant_of_packet_time(count::start_of(interval));

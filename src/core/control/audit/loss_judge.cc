@@ -168,12 +168,14 @@ Judgement LossJudge::on_loss(int64_t packets) && {
 
 // It counts as shown by counts: only a judge's graver delays can explain so long a silence. Its standstill
 // excuses what it would in a summary, so to withhold one gains nothing.
-Judgement LossJudge::on_silence() && {
+Judgement LossJudge::on_silence(absl::FunctionRef<bool(Interval)> stood_still_in) && {
   const int64_t packets = sum(entries_, unconfirmed);
   has_end_stood_still_ = shortage_.stood_still;
-  // Promise 2 has no time for all the questions about the last of those that make a steady loss.
+  // Promise 2 has no time for all the questions about the last of those that make a steady loss. But one datagram
+  // can be lost anywhere, so it takes two.
   const auto is_unanswered = [&](const Entry& entry) {
-    return entry.interval >= span_.first && !entry.is_settled && entry.questions > 0 && entry.in_outages() == 0;
+    return entry.interval >= span_.first && !entry.is_settled && entry.questions > 1 && entry.in_outages() == 0 &&
+           !stood_still_in(entry.interval);
   };
   const auto unanswered = static_cast<int>(std::ranges::count_if(segment_.entries, is_unanswered));
   if (segment_.losing_spans + unanswered >= limits::kSteadySpans) losing_intervals_ = unanswered;

@@ -8,6 +8,8 @@
 // guaranteed rates (count/guaranteed_rates.h). This proves nothing to a third party, so it never leads to blame.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include "control/audit/offences.h"
 #include "dataplane/count/segment.h"
 
@@ -52,8 +54,8 @@ class LossJudge {
   [[nodiscard]] Judgement on_undated(uint64_t undated, uint64_t came_out) &&;
   // So many packets count as lost, with no allowance.
   [[nodiscard]] Judgement on_loss(int64_t packets) &&;
-  // No answer has come, although an opening must have arrived.
-  [[nodiscard]] Judgement on_silence() &&;
+  // No answer has come, although an opening must have arrived. `stood_still_in` is as in Shortage, for later intervals.
+  [[nodiscard]] Judgement on_silence(absl::FunctionRef<bool(count::Interval)> stood_still_in) &&;
   // No answer has come, but a link went down or came back around every opening.
   [[nodiscard]] Judgement on_unreachable() &&;
   // An end has lost its counts. `was_ignored` if the far end failed only after an answer was overdue.
