@@ -124,7 +124,10 @@ TEST(ASplitFlow, IsDrawnToARouterThatItsIngressSuspectsOnlyIfThatPassesCopies) {
     mesh.steering(0).on_suspicion(
         {.route = route({0, 30, 99, kFirstEgress}), .suspects = {RouterId{30}}, .when = mesh.now()});
     mesh.conduct[30] = {.dropped = dropped};
-    mesh.run(60s);
+    for (int second = 0; second < 60; ++second) {
+      mesh.run(1s);  // a dropper would drive the flow off again, so the end does not show a wrong draw
+      ASSERT_TRUE(dropped == 0 || mesh.share_through(0, kFirstEgress, 30) == 0) << second;
+    }
     EXPECT_NEAR(mesh.share_through(0, kFirstEgress, 30), dropped > 0 ? 0 : 1, 1e-6);
   }
 }

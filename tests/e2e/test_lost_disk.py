@@ -99,7 +99,8 @@ def test_a_link_that_lost_large_datagrams_does_not_come_back_as_drained(tmp_path
 
         def holds_the_drain_and_the_doubt() -> bool:
             status = b.status(full=True)
-            return status["links_up"] == 1 and any(one["drained"] for one in status["routers"])
+            holds_the_doubt = status["links_up"] == 1 and status["neighbors"][0]["drained"]
+            return holds_the_doubt and any(one["drained"] for one in status["routers"])
 
         eventually(holds_the_drain_and_the_doubt, "b to hear of the drain")
         a.kill()
