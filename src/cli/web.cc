@@ -1,5 +1,6 @@
 // `tally web` and `tally report`: the same page, for a running mesh and for a finished run.
 #include "cli/commands.h"
+#include "cli/incident/coverage.h"
 #include "cli/output.h"
 #include "cli/target.h"
 #include "cli/web/page.h"
@@ -11,7 +12,8 @@ void serve(web::ServerOptions options, const Target& target) {
   web::check_options(options);  // before any router is waited for
   const incident::Mesh mesh = target.whole_mesh();
   incident::Inquiry inquiry(mesh.sample());
-  gather(inquiry);
+  // The page is wanted most when the routers are down, so it waits for them.
+  if (const auto& silent = inquiry.gather().silent; !silent.empty()) print_warning(incident::silence_text(silent));
   options.title = target.lab_folder().empty() ? "mesh" : "lab";
   web::serve(mesh, options, [](const std::string& address) {
     print_line("The mesh is at " + address + " until Ctrl-C.");

@@ -91,7 +91,8 @@ def test_every_url_refuses_a_stranger_and_each_kind_of_hash_admits_its_user(mesh
         for login in (ANNA, "bo:sesame", "cy:sesame"):
             assert len(json.loads(site.get("/view.json", login)[1])["routers"]) == 7
         refusal = (401, b"This page needs a login.\n")
-        for path in ("/", "/view.json", "/view.json?x", "//view.json", "/%76iew.json", "/../users", "/favicon.ico"):
+        for path in ("/", "/view.json", "/view.json?x", "//view.json", "/%76iew.json", "/../users", "/favicon.ico",
+                     "/evidence?id=convicted:x"):
             assert site.get(path) == site.get(path, "anna:wrong") == refusal
             assert {site.get(path, method=method)[0] for method in ("HEAD", "POST", "OPTIONS", "DELETE")} == {401}
         for login in ("anna", "anna:", ":", f"nobody:{PASSWORD}", f"bo:{PASSWORD}", f"{ANNA}\0", f"bo:{BCRYPT}"):

@@ -145,6 +145,8 @@ def web(at: Place, reply: Json) -> None:
     down = [set(one["routers"]) for one in reply["troubles"] if one["state"] == "down" and one["until"] is None]
     up = {frozenset(ends) for ends in reply["links"] if not any(one <= set(ends) for one in down)}
     assert up == at.mesh.working_links()
+    reasons = {one["reason"] for one in reply["conditions"] if one["state"] == "avoided" and one["until"] is None}
+    assert reasons == at.mesh.orders or (reply["cut_off"] and reasons >= at.mesh.orders)
 
 
 Check = Callable[[Place, Any], None]

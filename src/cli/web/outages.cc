@@ -9,14 +9,6 @@ namespace {
 
 using Starts = std::map<std::string, double>;  // when each router that answers was started
 
-// A verdict hides a link's state, and outlasts its routers.
-bool may_carry(const pb::KnownLink& link) {
-  const std::string& state = link.state();
-  if (state == "unstable" || state == "lossy" || state == "accused" || state == incident::kUnproven)
-    return link.is_up();
-  return state != "down" && state != "unreachable";
-}
-
 // Routers that die together leave their last word that the links between them are up.
 std::set<std::string> routers_in_touch(const pb::Status& map, const Starts& starts) {
   std::multimap<std::string, std::string> joined;
@@ -93,6 +85,14 @@ void drop_removed_links(std::vector<Outage>& of_links, const pb::Status& map) {
 }
 
 }  // namespace
+
+// A verdict hides a link's state, and outlasts its routers.
+bool may_carry(const pb::KnownLink& link) {
+  const std::string& state = link.state();
+  if (state == "unstable" || state == "lossy" || state == "accused" || state == incident::kUnproven)
+    return link.is_up();
+  return state != "down" && state != "unreachable";
+}
 
 std::vector<Outage> link_outages(const incident::Accounts& accounts, double end) {
   std::vector<Outage> all;

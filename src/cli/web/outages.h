@@ -16,6 +16,9 @@ struct Outage {
   double until = kLasts;
 };
 
+// Whether its wire works, whatever its verdict.
+bool may_carry(const pb::KnownLink& link);
+
 // By the events of those heard. Routers are stopped one by one after a run, and their neighbours notice: hence `end`.
 std::vector<Outage> link_outages(const incident::Accounts& accounts, double end);
 

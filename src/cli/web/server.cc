@@ -52,11 +52,17 @@ class LiveView {
     if (std::chrono::steady_clock::now() >= stale_at_) {
       const auto began = std::chrono::steady_clock::now();
       const incident::Accounts& accounts = gather();
-      view_ = view_of_mesh(*briefing_, accounts, prefixes_, title_);
+      view_ = view_of_mesh(*briefing_, accounts, memory_, title_);
       stale_at_ = std::max(std::chrono::steady_clock::now() + kFreshFor,
                            began + std::ssize(briefing_->mesh().contacts()) * kTimeForEachRouter);
     }
     return view_;
+  }
+
+  std::optional<History::File> evidence(const std::string& id) {
+    get();  // it may have been pardoned since a browser last asked
+    const std::scoped_lock lock(mutex_);
+    return memory_.history.evidence(id, briefing_->mesh());
   }
 
  private:
@@ -77,7 +83,7 @@ class LiveView {
 
   std::mutex mutex_;
   std::optional<incident::Briefing> briefing_;
-  Prefixes prefixes_;
+  Memory memory_;
   std::string title_;
   Json view_;
   std::chrono::steady_clock::time_point stale_at_;
@@ -158,6 +164,16 @@ void serve(incident::Mesh mesh, const ServerOptions& options, const std::functio
   // With a charset the library does not compress, which would take it a second a page.
   server.Get("/", [&](const httplib::Request&, httplib::Response& response) {
     response.set_content(page_showing(view.get()), "text/html; charset=utf-8");
+  });
+  server.Get("/evidence", [&](const httplib::Request& request, httplib::Response& response) {
+    const auto file = view.evidence(request.get_param_value("id"));
+    if (!file) {
+      response.status = 404;
+      return response.set_content("No proven verdict in force has that id. Ask as in evidence?id=convicted:ROUTER\n",
+                                  "text/plain");
+    }
+    response.set_header("Content-Disposition", fmt::format(R"(attachment; filename="{}")", file->name));
+    response.set_content(file->bytes, "application/octet-stream");
   });
   server.Get("/view.json", [&](const httplib::Request&, httplib::Response& response) {
     response.set_content(json_line(view.get()), "application/json; charset=utf-8");

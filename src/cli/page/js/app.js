@@ -3,6 +3,15 @@ const REFRESH_MS = 1000;
 const PERIODS_UNTIL_STALE = 5;
 const MODES = {live: 'live', lab: 'lab run, real processes', sim: 'simulation'};
 
+// While no router answers, the last view for which one did is drawn, but with the present's warnings and silence.
+// `asOf` is the time of what is drawn.
+function shownOf(view, stale) {
+  const {last_known: last, end, conditions, notices, silent} = view;
+  const shown = last ? {...last, end, conditions, notices, silent, support: '', isUnheard: !stale, asOf: last.end, stale: stale ?? 'hears no router'}
+                     : {...view, asOf: end, stale};
+  return {...shown, spells: conditionsOf({...shown, end: shown.asOf})};
+}
+
 // `stale` is why the view is not fresh, if it is not.
 function useView() {
   const [view, setView] = useState(() => JSON.parse(document.getElementById('view').textContent));
@@ -12,10 +21,9 @@ function useView() {
     const refresh = async () => {
       const overdue = setTimeout(() => setStale(why => why ?? 'has stopped answering, or waits for routers'), PERIODS_UNTIL_STALE * period);
       try {
-        // A browser fetches no address that holds a password, as the page's own may.
-        const address = new URL('view.json', location.origin + location.pathname);
-        setView(await (await fetch(address, {signal: AbortSignal.timeout(30 * REFRESH_MS)})).json());
-        setStale(null);
+        const answer = await fetch(addressOf('view.json'), {signal: AbortSignal.timeout(30 * REFRESH_MS)});
+        if (answer.ok) setView(await answer.json());  // a proxy's refusal may be JSON too
+        setStale(answer.ok ? null : `has stopped answering (HTTP ${answer.status})`);
       } catch {
         setStale('has stopped answering');
       }
@@ -24,7 +32,7 @@ function useView() {
     };
     if (view.mode === 'live') setTimeout(refresh, REFRESH_MS);
   }, []);
-  return useMemo(() => ({...view, stale}), [view, stale]);
+  return useMemo(() => shownOf(view, stale), [view, stale]);
 }
 
 const BEHIND = 'This view may be behind';
@@ -32,7 +40,8 @@ const BEHIND = 'This view may be behind';
 function headlineOf(view) {
   const [state, words] = findingOf(view);
   if (!view.stale) return [state, words];
-  return ['down', `No news since ${timeLabel(view, view.end)}${state === 'well' || state === 'down' ? '' : `, when it said: ${words}`}`];
+  if (view.isUnheard) return ['down', 'No router answers'];
+  return ['down', `No news since ${timeLabel(view, view.asOf)}${state === 'well' || state === 'down' ? '' : `, when it said: ${words}`}`];
 }
 
 function findingOf(view) {
@@ -44,7 +53,8 @@ function findingOf(view) {
   const excludesNothing = !kinds.some(([, verdicts]) => excludes(verdicts[0]));
   if (excludesNothing && view.may_be_behind) return ['down', BEHIND];
   if (excludesNothing && view.split) return ['down', 'The mesh is split'];
-  if (kinds.length === 0) return [view.silent.length || view.out_of_reach || view.caveats?.length ? 'down' : 'well', 'Nothing is excluded'];
+  const hasOutage = view.mode === 'live' && view.spells.some(spell => spell.state === 'down' && inForce(spell));
+  if (kinds.length === 0) return [hasOutage || view.silent.length || view.out_of_reach || view.caveats?.length ? 'down' : 'well', 'Nothing is excluded'];
   const phrase = ([kind, verdicts], rank) => {
     const are = verdicts.length === 1 ? 'is' : 'are';
     const routers = verdicts.filter(verdict => verdict.routers.length === 1).map(verdict => verdict.routers[0]);
@@ -58,10 +68,11 @@ function findingOf(view) {
   return [kinds[0][0], kinds[0][0] === 'congested' ? `Nothing is excluded; ${phrases}` : phrases];
 }
 
-function figuresOf({totals, strikes, mode, answering, silent, stale}) {
+function figuresOf({totals, checks, strikes, mode, answering, silent, stale}) {
   const percent = d3.format('.2%');
   return [
     mode === 'live' && !stale && [`${answering} of ${answering + silent.length}`, 'routers answer'],
+    checks && [`${checks.filter(Boolean).length} of ${checks.length}`, 'checks held'],
     strikes.length > 0 && [span(d3.max(strikes, strike => strike.until - strike.from)), 'longest harm'],
     strikes.length > 0 && [count(d3.sum(strikes, strike => strike.packets)), 'packets harmed'],
     totals.packets_offered > 0 && [percent(totals.packets_delivered / totals.packets_offered), 'delivered'],
@@ -74,15 +85,15 @@ function Header({view, query, onQuery}) {
   useEffect(() => void (document.title = `${headline} · Tallymesh`), [headline]);
   const about = ['Tallymesh', view.title, view.stale ? 'out of date' : MODES[view.mode]];
   if (view.routers.length) about.push(plural(view.routers.length, 'router'), plural(view.links.length, 'link'));
-  const sought = view.routers.some(router => router.prefixes?.length) ? 'Router, site or prefix' : 'Router or site';
+  const sought = view.routers.some(router => router.prefixes?.length) ? 'Router, site or address' : 'Router or site';
   // In one element, or Preact moves them below the map as warnings come and go.
   return html`<div style="display: contents"><header>
-      <div><h1 class=${state}>${headline}</h1><p class="soft">${about.join(' · ')}</p></div>
+      <div><h1 class=${state}>${headline}</h1><p class="soft">${about.join(' · ')}</p><${ConditionsLine} view=${view} /></div>
       ${figuresOf(view).map(([value, name]) => html`<div class="figure"><b>${value}</b>${name}</div>`)}
       <input id="search" type="search" placeholder=${sought} aria-label="Search" autocomplete="off"
              value=${query} onInput=${event => onQuery(event.target.value)} />
     </header>
-    ${view.stale && html`<p class="warning">tally web ${view.stale}. This is the mesh as it was at ${timeLabel(view, view.end)}.</p>`}
+    ${view.stale && html`<p class="warning">tally web ${view.stale}. This is the mesh as it was at ${timeLabel(view, view.asOf)}.</p>`}
     ${view.support && html`<p id="support" class=${view.may_be_behind ? 'warning' : 'soft'}>${view.support}</p>`}
     ${view.notices.map(notice => html`<p class="warning">${notice}</p>`)}</div>`;
 }
@@ -105,7 +116,7 @@ function App() {
   const onDetour = index => setChoice({id: selected.incident, detour: index});
   return html`<${Header} ...${{view, query, onQuery}} />
     <main>
-      <${NetworkMap} ...${{view, moment, selected, detour, found, onSelect}} />
+      <${NetworkMap} ...${{view, moment, selected, detour, found, onSelect, onQuery}} />
       <${Verdicts} ...${{view, listed, found, selected, detour, onSelect, onDetour}} />
       <${Timeline} ...${{view, moment, selected, onMoment, onSelect}} />
     </main>`;

@@ -8,14 +8,15 @@ const MOST_CONGESTED = 24;  // beyond that, only those that their neighbours do 
 // what is live then goes by no clock: the routers' may be ahead.
 function troublesAt(view, t) {
   const verdicts = view.verdicts.filter(verdict => !verdict.doubtful).map(verdict => ({...verdict, state: verdict.verdict}));
-  const troubles = [...view.troubles, ...verdicts].filter(spell => t == null && view.mode === 'live' ? inForce(spell) : holdsAt(spell, t ?? view.end));
+  const works = view.conditions.filter(spell => STATES.includes(spell.state));
+  const troubles = [...view.troubles, ...works, ...verdicts].filter(spell => t == null && view.mode === 'live' ? inForce(spell) : holdsAt(spell, t ?? view.end));
   const isCrowd = troubles.filter(spell => !excludes(spell)).length > MOST_CONGESTED;
   return d3.sort(troubles.filter(spell => !isCrowd || excludes(spell) || isUnfounded(spell)), spell => severity(spell.state));
 }
 
 function notableRouters(troubles, routes) {
   const routersOf = spells => spells.flatMap(spell => spell.routers);
-  const down = routersOf(troubles.filter(spell => spell.state === 'down'));
+  const down = routersOf(troubles.filter(spell => ['down', 'drained', 'avoided'].includes(spell.state)));
   const alone = routersOf(troubles.filter(spell => spell.routers.length === 1));
   const judged = routersOf(troubles.filter(spell => spell.verdict && !spell.routers.some(name => alone.includes(name))));
   const ends = routes.flatMap(route => route.length ? [route[0], route.at(-1)] : []);
@@ -56,9 +57,15 @@ function sceneOf(view, layout, opened, troubles, routes, found) {
   const marks = d3.groups(troubles.filter(spell => spell.routers.length > 1), spell => spell.state).flatMap(
       ([state, spells]) => Array.from(bundle(spells.flatMap(spell => d3.pairs(spell.routers)), state === 'full' ? homeOf : nodeOf),
           ([key, line]) => ({...line, state, of: lines.get(key)?.links ?? line.links})));
+  const lineOf = (from, to) => homeOf.has(from) && homeOf.has(to) && lines.get(bundleKey([homeOf.get(from), homeOf.get(to)]));
   for (const [from, to, percent] of view.loads) {
-    const line = homeOf.has(from) && homeOf.has(to) && lines.get(bundleKey([homeOf.get(from), homeOf.get(to)]));
+    const line = lineOf(from, to);
     if (line) line.load = Math.max(line.load ?? 0, percent);
+  }
+  const busiest = d3.max(view.rates, ([, , bps]) => bps);
+  for (const [from, to, bps] of view.rates) {
+    const line = lineOf(from, to);
+    if (line && bps > (line.rate ?? 0)) Object.assign(line, {rate: bps, share: 100 * bps / busiest});
   }
   return {nodes, nodeOf, lines: [...lines.values()], marks};
 }
@@ -70,10 +77,12 @@ function Glyph({state, isSite, small}) {
   if (state === 'lossy') return shape(d3.symbolDiamond, 130);
   if (state === 'unstable') return shape(d3.symbolWye, 130);
   if (state === 'down' || state === 'congested') return shape(d3.symbolCircle, 120);
+  if (state === 'drained' || state === 'avoided')
+    return html`${shape(d3.symbolSquare, 150)}<path class="sign ${state}" d=${state === 'drained' ? 'M-2-3v6M2-3v6' : 'M-3 0h6'} />`;
   return html`<circle class="symbol ${isSite ? 'site' : ''}" r=${isSite ? 5.5 : small ? 3.2 : 5} />`;
 }
 
-function Legend({hasSites, hasRoutes}) {
+function Legend({hasSites, hasRoutes, works}) {
   const entry = (name, drawing) => html`<span><svg width="26" height="20" viewBox="-13 -10 26 20">${drawing}</svg>${name}</span>`;
   const line = kind => html`<path class=${kind} d="M-13 0H13" />`;
   const link = state => entry(state, line(`mark ${state}`));
@@ -81,6 +90,7 @@ function Legend({hasSites, hasRoutes}) {
     ${hasSites && entry('site (click to open)', html`<${Glyph} isSite />`)}
     ${entry('load', html`<path class="loaded" d="M-13 0H13" stroke-width="5" />`)}
     ${['down', 'full'].map(link)}
+    ${works.map(state => entry(state, html`${line(`mark ${state}`)}<${Glyph} state=${state} />`))}
     ${entry('congested', html`<${Glyph} state="congested" />`)}
     ${['unstable', 'lossy', 'accused'].map(link)}
     ${entry('convicted', html`<${Glyph} state="convicted" />`)}
@@ -127,16 +137,17 @@ function Drawing({scene, land, showsLoad, zoom, routes, width, height, onNode}) 
     ${land && html`<path class="land" d=${land} transform=${zoom.toString()} />`}
     <path class="links" d=${scene.lines.map(line => through(line.ends)).join('')}
           stroke-width=${crowded ? 0.8 : 1.5} opacity=${crowded ? 0.6 : 1} />
-    ${showsLoad && scene.lines.filter(line => line.load >= LEAST_LOAD_DRAWN).map(line => html`
-      <path class="loaded" d=${through(line.ends)} stroke-width=${1 + Math.min(line.load, 100) / 20}>
-        <title>${nameOf(line.ends.map(node => node.name))}: ${line.links > 1 ? 'up to ' : ''}${line.load}% loaded</title>
+    ${showsLoad && scene.lines.filter(line => (line.load ?? line.share) >= LEAST_LOAD_DRAWN).map(line => html`
+      <path class="loaded" d=${through(line.ends)} stroke-width=${1 + Math.min(line.load ?? line.share, 100) / 20}>
+        <title>${nameOf(line.ends.map(node => node.name))}: ${line.links > 1 ? 'up to ' : ''}${line.load ? `${line.load}% loaded` : rateText(line.rate)}</title>
       </path>`)}
+    ${scene.marks.filter(mark => mark.state === 'down' && mark.links >= mark.of).map(mark => html`<path class="gap" d=${through(mark.ends)} />`)}
     ${scene.marks.map(mark => html`<path class="mark ${mark.state}" d=${through(mark.ends)} opacity=${strengthOf(mark)}>
       <title>${nameOf(mark.ends.map(node => node.name))}: ${mark.of > 1 ? `${mark.links} of ${mark.of} links ` : ''}${mark.state}</title>
     </path>`)}
     ${route(routes[0], 'old', -1)}${route(routes[1], 'new', 1)}
     ${d3.sort(scene.nodes, node => node.importance).map(node => html`
-      <g key=${node.index} class="node ${node.state ?? ''} ${node.isSite || node.verdict ? 'clickable' : ''}"
+      <g key=${node.index} class="node ${node.state ?? ''}"
          data-name=${node.name} transform="translate(${pointOf(node)})" onClick=${() => onNode(node)}>
         <title>${node.name}${node.isSite ? `: ${node.place.routers.length} routers` : node.state ? `: ${node.state}` : ''}</title>
         ${node.state === 'convicted' && html`<circle class="halo" r="19" />`}
@@ -147,7 +158,7 @@ function Drawing({scene, land, showsLoad, zoom, routes, width, height, onNode}) 
       <text class="label ${node.importance ? 'notable' : ''} ${node.state ?? ''}" x=${x} y=${y} text-anchor="middle">${node.name}</text>`)}`;
 }
 
-function NetworkMap({view, moment, selected, detour, found, onSelect}) {
+function NetworkMap({view, moment, selected, detour, found, onSelect, onQuery}) {
   const [box, width, height] = useSize();
   const [svg, zoom, zoomTo] = useZoom();
   const [opened, setOpened] = useState(new Set());
@@ -160,19 +171,21 @@ function NetworkMap({view, moment, selected, detour, found, onSelect}) {
                         [view, layout, opened, moment, detour, found]);
   const onNode = node => {
     if (node.verdict) onSelect(node.verdict);
+    if (!node.verdict && !node.isSite) onQuery(found?.size === 1 && node.isFound ? '' : node.name);
     if (node.isSite) setOpened(d3.difference(d3.union(opened, [node.place.id]), d3.intersection(opened, [node.place.id])));
   };
   const involved = (found ? [...found] : [...selected?.routers ?? [], ...routes.flat()]).map(name => layout.placeOf.get(name)).filter(Boolean);
   const zoomButton = zoom !== d3.zoomIdentity ? ['Show all', d3.zoomIdentity]
                    : involved.length > 0 && [`Zoom to ${found ? 'what was found' : nameOf(selected.routers)}`, zoomAround(involved, width, height)];
-  const when = moment != null || view.stale ? `At ${timeLabel(view, moment ?? view.end)}` : view.mode === 'live' ? 'Now' : 'At the end of the run';
-  return html`<section class="card map" ref=${box}>
+  const when = moment != null || view.stale ? `At ${timeLabel(view, moment ?? view.asOf)}` : view.mode === 'live' ? 'Now' : 'At the end of the run';
+  return html`<section class="card map ${view.stale ? 'old' : ''}" ref=${box}>
     <svg ref=${svg} width=${width} height=${height} role="img" aria-label="Map of the network">
       ${width > 0 && html`<${Drawing} ...${{scene, zoom, routes, width, height, onNode}} land=${layout.land} showsLoad=${moment == null} />`}
     </svg>
     <div class="moment">
       ${when}${zoomButton && html`<button class="action" onClick=${() => zoomTo(zoomButton[1])}>${zoomButton[0]}</button>`}
     </div>
-    <${Legend} hasSites=${scene.nodes.some(node => node.isSite)} hasRoutes=${routes.length > 0} />
+    <${Legend} hasSites=${scene.nodes.some(node => node.isSite)} hasRoutes=${routes.length > 0}
+               works=${['drained', 'avoided'].filter(state => view.conditions.some(spell => spell.state === state))} />
   </section>`;
 }

@@ -2,16 +2,22 @@
 const GUTTER = 190;
 const LANE = 19;
 const PLOT = 50;
+const TICK = 100;  // the least room for a time's label
 const MOST_LANES = 8;  // of each kind
 
 const faultsOf = view => view.faults.filter(fault => fault.kind !== 'attack' || !view.strikes.some(s => fault.routers.includes(s.router)));
 
+// One lane for each subject and state, however often that came back.
+const conditionLanes = view => d3.groups(view.spells.filter(spell => endOf(spell) > view.start), conditionLabel)
+    .map(([label, bars]) => ({kind: bars[0].state, label, bars}));
+
 function omissionsOf(view) {
   const totals = {faults: faultsOf(view).length, attacks: view.strikes.length, verdicts: view.verdicts.length + view.more_verdicts,
-                  streams: view.streams.length};
+                  'failures and works': conditionLanes(view).length, streams: view.streams.length};
   const cuts = Object.entries(totals).filter(([, total]) => total > MOST_LANES).map(([kind, total]) => `${MOST_LANES} of ${count(total)} ${kind}`);
   return [cuts.length > 0 && `It shows only ${new Intl.ListFormat('en-GB').format(cuts)}.`,
           view.with_history < view.witnesses && `Past failures and moves are only those that ${view.with_history} of the routers saw.`,
+          view.conditions.length > 0 && 'Drains, lost ways, silence and the ends of orders are dated by when an open page saw them.',
           view.forgotten && `Failures and moves before ${timeLabel(view, view.forgotten.until)} may be missing: the events of ` +
                             `${fewOf(view.forgotten.routers)} go back no further. A router forgets them when it restarts.`].filter(Boolean);
 }
@@ -22,10 +28,12 @@ function lanesOf(view) {
     held: [verdict], bars: [{from: verdict.from, until: verdict.spread}],
   });
   const ticks = (kind, label, spells) => spells.length ? [{kind, label, bars: spells.map(({from}) => ({from, until: from}))}] : [];
+  const conditions = conditionLanes(view);
   return [
     ...faultsOf(view).slice(0, MOST_LANES).map(fault => ({kind: 'fault', label: `${fault.kind} ${fewOf(fault.routers)}`, bars: [fault]})),
     ...view.strikes.slice(0, MOST_LANES).map(strike => ({kind: 'harm', label: `harm by ${strike.router}`, bars: [strike]})),
-    ...ticks('down', 'links went down', view.troubles.filter(spell => spell.state === 'down' && spell.from > view.start && spell.from < view.end)),
+    ...d3.sort(conditions.slice(0, MOST_LANES), lane => d3.min(lane.bars, bar => bar.from)),
+    ...ticks('down', 'more went down', conditions.slice(MOST_LANES).filter(lane => lane.kind === 'down').flatMap(lane => lane.bars)),
     ...ticks('moved', 'traffic moved', view.moves),
     ...d3.sort(view.verdicts.slice(0, MOST_LANES), verdict => verdict.from).map(verdictLane),
   ];
@@ -69,8 +77,9 @@ function DeliveryPlot({stream, y, x}) {
 function Grid({view, x, height}) {
   const [from, until] = x.domain();
   const live = view.mode === 'live';
-  const ticks = live ? d3.scaleTime([from * 1000, until * 1000], [0, 1]).ticks(6).map(date => date / 1000)
-                     : d3.ticks(from - view.start, until - view.start, 8).map(s => s + view.start);
+  const room = Math.max(1, (x.range()[1] - x.range()[0]) / TICK);
+  const ticks = live ? d3.scaleTime([from * 1000, until * 1000], [0, 1]).ticks(Math.min(6, room)).map(date => date / 1000)
+                     : d3.ticks(from - view.start, until - view.start, Math.min(8, room)).map(s => s + view.start);
   const label = t => live ? d3.timeFormat(until - from < 8 ? '%M:%S.%L' : '%H:%M:%S')(t * 1000) : `${+(t - view.start).toFixed(3)} s`;
   return ticks.map(t => html`<g class="grid" transform="translate(${x(t)},0)">
     <line y2=${height} /><text y=${height + 14} text-anchor="middle">${label(t)}</text></g>`);

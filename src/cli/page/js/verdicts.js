@@ -59,7 +59,8 @@ function HarmTable({name, harms, more, columns = HARM_COLUMNS, picked, onPick}) 
   const kinds = Object.keys(columns).filter(kind => harms.some(harm => packetsOf(harm, kind) > 0));
   return html`<table class=${name}>
     <tr><th>customer</th><th>route</th>${kinds.map(kind => html`<th>${columns[kind]}</th>`)}</tr>
-    ${harms.map((harm, i) => html`<tr class="${onPick ? 'pick' : ''} ${harm === picked ? 'picked' : ''}" onClick=${() => onPick?.(i)}>
+    ${harms.map((harm, i) => html`<tr class="${onPick ? 'pick' : ''} ${harm === picked ? 'picked' : ''}" tabindex=${onPick && 0}
+        onClick=${() => onPick?.(i)} onKeyDown=${event => event.key === 'Enter' && onPick?.(i)}>
       <td>${harm.customer}</td><td>${harm.routers[0]} → ${harm.routers.at(-1)}</td>
       ${kinds.map(kind => html`<td>${count(packetsOf(harm, kind))}</td>`)}</tr>`)}
   </table>
@@ -89,6 +90,7 @@ function Paths({verdict, detour}) {
 
 function Evidence({verdict}) {
   return html`<ul class="testimony">${verdict.testimony.map(statements => html`<li>${statements.map(words => html`<p>${words}</p>`)}</li>`)}</ul>
+    ${verdict.evidence && html`<p><a class="action" href=${addressOf(`evidence?id=${encodeURIComponent(verdict.id)}`)} download=${verdict.evidence}>Download ${verdict.evidence}</a></p>`}
     ${verdict.check && html`<p class="soft">Check it yourself, with only the operator's public key:</p><code>${verdict.check}</code>`}`;
 }
 
@@ -129,6 +131,7 @@ function Verdicts({view, listed, found, selected, onSelect, ...story}) {
         </button>
         ${verdict === selected && html`<${Story} ...${{view, verdict, ...story}} />`}
       </div>`)}
+    <${Conditions} ...${{view, found}} />
     <${Links} ...${{view, found}} />
   </aside>`;
 }
