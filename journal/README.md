@@ -155,6 +155,7 @@ written, so they name mechanisms and files that are gone.
 | [lab.md](lab.md) | A scenario as real processes | Stands |
 | [operator-view.md](operator-view.md) | What the operator sees | Stands |
 | [noc.md](noc.md) | Asking routers over TLS, and asking 3,200 of them | Stands |
+| [page-operations.md](page-operations.md) | What the page shows of drains, orders, rates and failures, and on whose word | Stands |
 | [page-login.md](page-login.md) | TLS and a login for the page | Stands |
 | [checked-roll-outs.md](checked-roll-outs.md) | `tally diff`: each router tells of its own files | Stands |
 | [operator-keys.md](operator-keys.md) | Keys made on routers, replacing the operator's key, and a faster `keygen` | Stands, but for where the list comes from |
@@ -174,6 +175,7 @@ written, so they name mechanisms and files that are gone.
 | [runs-edge-and-hosts.md](runs-edge-and-hosts.md) | A tester's trials of the edge, the host and the operator's orders in 0.4.0 | A record |
 | [runs-seals-and-answers.md](runs-seals-and-answers.md) | A tester's trials of seals, answers, dates and the upgrade to 0.4.0 | A record |
 | [second-reading-0.4.0.md](second-reading-0.4.0.md) | A second reading of the tests that 0.4.0 edited: what was mended, and what stays looser | A record |
+| [testers-of-speed.md](testers-of-speed.md) | A test of the quicker paths on real routers: two finds beside FRR, and no false blame | A record |
 | [second-reading-speed.md](second-reading-speed.md) | A second reading of the quicker hashes, tables and cures, and of the tests that they edited | A record |
 | [last-check-0.3.0-speed.md](last-check-0.3.0-speed.md) | 640 processes and one router's transit, before and after the fixes of 0.3.0 | Measurements. The 640 are slower, and the cause is not known |
 | [last-check-0.3.0-promises.md](last-check-0.3.0-promises.md) | The promises, checked from outside after the last fixes of 0.3.0 | A record of 529ba299 |

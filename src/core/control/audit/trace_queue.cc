@@ -9,9 +9,9 @@ constexpr int kMostHeadStarts = 16;
 
 // Between traces while CPU is short, as each costs every router on its route some signatures. Routes without a lone
 // loss, with one, and with several have a budget each.
-constexpr std::array<Duration, 3> kOutageBudgets = {2s, 500ms, 500ms};
+constexpr std::array<Duration, 3> kRations = {2s, 500ms, 500ms};
 
-size_t outage_budget_for(int lone_losses) { return std::min<size_t>(lone_losses, kOutageBudgets.size() - 1); }
+size_t ration_for(int lone_losses) { return std::min<size_t>(lone_losses, kRations.size() - 1); }
 
 bool is_gap(const count::Damage& damage) { return damage.is_reported && damage.count > 0; }
 
@@ -64,7 +64,7 @@ bool TraceQueue::is_due(const Route& route, const Entry& entry) const {
   const count::Damage& damage = *entry.damage;
   // A drop that a queue owns up to waits until the next router can have seen the link full.
   if (damage.is_owned && now < stamped(damage) + limits::kReportSlack) return false;
-  if (now < next_rationed_[outage_budget_for(entry.lone_losses)] && is_rationed(route, damage)) return false;
+  if (now < next_rationed_[ration_for(entry.lone_losses)] && is_rationed(route, damage)) return false;
   return now >= tracer_.next_question(route.back(), damage.is_lone);
 }
 
@@ -83,11 +83,11 @@ void TraceQueue::trace(const Route& route, Entry& entry) {
   const Instant now = context_.clock.now();
   const count::Damage damage = *std::exchange(entry.damage, std::nullopt);
   const auto reported = std::exchange(entry.reported, std::nullopt);
-  const size_t outage_budget = outage_budget_for(std::exchange(entry.lone_losses, 0));
+  const size_t ration = ration_for(std::exchange(entry.lone_losses, 0));
   // A route is never used again once it is barred. A lossy one may be, and may still hide a liar.
   if (context_.ledger.excluded().bars(route) || context_.ledger.has_gathered_on(route)) return;
   entry.next_trace = now + limits::kTraceSpacing;
-  if (is_rationed(route, damage)) next_rationed_[outage_budget] = now + kOutageBudgets[outage_budget];
+  if (is_rationed(route, damage)) next_rationed_[ration] = now + kRations[ration];
   budget_.spend(limits::traces_worth(route.size()));
   Buffer header;
   wire::RouteHeader::put(header, route, damage.run, damage.sequence, damage.time, damage.sender.ecn_capable,

@@ -81,7 +81,7 @@ void FastReroute::on_notice(const wire::Notice& notice) {
   }
   own->stranded_until = now + hold_;
   own->hop = hop;
-  if (!is_failure_put_off(*own) && !own->outage_budget.take(now)) return;
+  if (!is_failure_put_off(*own) && !own->budget.take(now)) return;
   begin(*own);
   for (Reroute& other : all) {
     if (other.backup != route) continue;
@@ -104,7 +104,7 @@ void FastReroute::begin(Reroute& reroute) {
   set_backup(reroute, {});
   const Instant until = clock_.now() + hold_;
   reroute = {.route = reroute.route,
-             .outage_budget = reroute.outage_budget,
+             .budget = reroute.budget,
              .hop = reroute.hop,
              .until = until,
              .stranded_until = until,

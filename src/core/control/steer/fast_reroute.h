@@ -37,7 +37,7 @@ class FastReroute {
 
   struct Reroute {
     Route route;
-    TokenBucket outage_budget;
+    TokenBucket budget;
     Hop hop{};
     Instant until{};
     Instant stranded_until{};              // as `until`, but also if the notice was beyond the budget

@@ -273,7 +273,7 @@ std::vector<Route> Steering::poll(bool is_lagging, bool is_cpu_scarce, bool is_a
   } else if (is_cpu_scarce && is_large(table_.topology())) {
     std::erase_if(looks, [&](const Look& look) { return loses_by_stalls(bucket_of(look)); });
   }
-  if (is_amid_stalls) outage_budget(looks);
+  if (is_amid_stalls) ration(looks);
   std::vector<Route> probes;
   seek_whole_ways(probes);
   begin_relief(looks);
@@ -282,11 +282,12 @@ std::vector<Route> Steering::poll(bool is_lagging, bool is_cpu_scarce, bool is_a
 }
 
 // Stalls overflow every queue in turn, so moves would never end. Victims are not held back.
-void Steering::outage_budget(std::vector<Look>& looks) {
-  const auto others = std::ranges::stable_partition(looks, [&](const Look& one) { return bucket_of(one).is_at_risk; });
-  if (others.empty()) return;
-  std::iter_swap(others.begin(), std::ranges::max_element(others, {}, &Look::worth));
-  looks.erase(others.begin() + looks_amid_stalls_.due(clock_.now()), others.end());
+void Steering::ration(std::vector<Look>& looks) {
+  const auto is_victim = [&](const Look& one) { return bucket_of(one).is_at_risk; };
+  const auto others = std::stable_partition(looks.begin(), looks.end(), is_victim);
+  if (others == looks.end()) return;
+  std::iter_swap(others, std::ranges::max_element(others, looks.end(), {}, &Look::worth));
+  looks.erase(others + looks_amid_stalls_.due(clock_.now()), looks.end());
 }
 
 // By its links' load as well as by its own loss.

@@ -125,7 +125,7 @@ class Steering final : public count::Observer, public audit::Investigation::List
   void check_for_relapse(const Bucket& bucket);
   void sweep();
   const Bucket& bucket_of(const Look& look) const { return destinations_[number(look.egress)].buckets[look.bucket]; }
-  void outage_budget(std::vector<Look>& looks);
+  void ration(std::vector<Look>& looks);
   bool overflows(const Bucket& bucket) const;
   bool loses_by_stalls(const Bucket& bucket) const;
   bool is_swamped(const Bucket& bucket, double overflow) const;
