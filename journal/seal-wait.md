@@ -59,6 +59,6 @@ That reader also found `test_lab_hosts.py` as strict as it can stay: only `epoch
 
 Of 1,000 fresh scenarios from seed 7110000, eight fail, and each only because some router sealed nothing in the last 20 s. None blames a correct router or disputes an epoch. Three of the eight fail with 0.3.0 too.
 Four of the others have a liar that sends late records, each of which now spoils 21 epochs: 7110049, 7110331, 7110446 and 7110677. The second holds on six other seeds. In 7110517 all disks are lost, and the mesh [waits for the operator](the-operators-word.md).
-The check was not changed. See [late-author](bugs/late-author.md).
+The check was not changed. See [late-author](bugs/late-author.md), and [an accusation that is dated back](dated-back.md) for what became of them.
 
 Two recorded scenarios failed for another cause: see [fragile limits](fragile-limits.md).

@@ -15,17 +15,24 @@ class Epochs {
   // The epoch whose seal falls due during `now`.
   static Epoch due_at(Epoch now) { return now - std::min(now, limits::kSealWait); }
 
-  // During `now` this router took in a record of `source` that counts `from` that epoch.
-  void on_record(Epoch from, const Source& source, Epoch now) {
-    Epoch& earliest = arrivals_[now].try_emplace(source, from).first->second;
-    earliest = std::min(earliest, from);
+  struct Reach {
+    Epoch from;                    // the first epoch that a record counts for
+    Epoch held_from = UINT32_MAX;  // the first that it counted for already, if it has only come with an earlier date
+  };
+  // Whether a record is late for the epochs that it counted for already.
+  enum class Repeats { kLate, kHarmless };
+
+  // During `now` this router took in a record of `source`.
+  void on_record(Reach reach, const Source& source, Epoch now) {
+    Reach& widest = arrivals_[now].try_emplace(source, reach).first->second;
+    widest = {std::min(widest.from, reach.from), std::max(widest.held_from, reach.held_from)};
   }
   // The sources of records that count for this open epoch, and came after it had begun.
-  Sources late_for(Epoch epoch) const {
+  Sources late_for(Epoch epoch, Repeats repeats) const {
     Sources late;
     for (auto at = arrivals_.lower_bound(epoch); at != arrivals_.end(); ++at) {
-      for (const auto& [source, from] : at->second) {
-        if (from <= epoch) late.insert(source);
+      for (const auto& [source, reach] : at->second) {
+        if (reach.from <= epoch && (repeats == Repeats::kLate || epoch < reach.held_from)) late.insert(source);
       }
     }
     return late;
@@ -39,7 +46,7 @@ class Epochs {
     first_ = now + 1;
     last_ = std::min(last_, due_at(now));  // its clock may have been stepped back
     for (auto ahead = arrivals_.upper_bound(now); ahead != arrivals_.end(); ahead = arrivals_.erase(ahead)) {
-      for (const auto& [source, from] : ahead->second) on_record(from, source, now);  // or they would come again
+      for (const auto& [source, reach] : ahead->second) on_record(reach, source, now);  // or they would come again
     }
   }
   // The first epoch since which it can have missed nothing. 0 while it is suspended.
@@ -57,7 +64,7 @@ class Epochs {
  private:
   Epoch first_ = UINT32_MAX;
   Epoch last_ = 0;
-  std::map<Epoch, std::map<Source, Epoch>> arrivals_;  // by when they came: the first epoch that they count for
+  std::map<Epoch, std::map<Source, Reach>> arrivals_;  // by when they came
 };
 
 }  // namespace tallymesh::verdict

@@ -84,12 +84,17 @@ std::vector<Exclusion> ExcludedSet::named_by(Verdict verdict, size_t f) const {
 }
 
 void ExcludedSet::add(Exclusion exclusion) {
-  if (holds(exclusion) || replaces(exclusion)) return;
+  if (const Exclusion* held = find(exclusion)) {
+    rests_on_dates_ |= !std::ranges::is_permutation(held->routers, exclusion.routers);
+    return;
+  }
+  if (replaces(exclusion)) return;
   const Route routers = route_of(exclusion.routers);
   if (crosses_deferred_ends(routers)) return;
   const Route from_lower_end = std::min(routers, reversed(routers));
   std::string id = exclusion_id(name_of(exclusion.verdict), exclusion.routers);
   if (exclusions_.contains(id)) {  // it is on other routers of the same names: see manage/namesakes.h
+    rests_on_dates_ = true;
     for (const RouterId router : from_lower_end) id += fmt::format("#{}", number(router));
   }
   ids_.emplace(from_lower_end, id);
@@ -99,11 +104,14 @@ void ExcludedSet::add(Exclusion exclusion) {
   exclusions_.emplace(id, std::move(exclusion));
 }
 
-bool ExcludedSet::holds(const Exclusion& exclusion) const {
+bool ExcludedSet::holds(const Exclusion& exclusion) const { return find(exclusion) != nullptr; }
+
+const Exclusion* ExcludedSet::find(const Exclusion& exclusion) const {
   const Route routers = route_of(exclusion.routers);
-  const auto [first, end] = ids_.equal_range(std::min(routers, reversed(routers)));
-  return std::any_of(first, end,
-                     [&](const auto& one) { return exclusions_.at(one.second).verdict == exclusion.verdict; });
+  for (auto [at, end] = ids_.equal_range(std::min(routers, reversed(routers))); at != end; ++at) {
+    if (const Exclusion& held = exclusions_.at(at->second); held.verdict == exclusion.verdict) return &held;
+  }
+  return nullptr;
 }
 
 bool ExcludedSet::replaces(const Exclusion& exclusion) const {

@@ -71,14 +71,19 @@ class ExcludedSet {
   // Of the sorted ids, less those that add nothing to a verdict as grave on a part of them. With deferred sources
   // it is of those too, and begins with "partial-".
   std::string digest() const;
+  // Whether the same records could give another digest if their dates were in another order. That takes two routers of
+  // one name, or one router of two.
+  bool rests_on_dates() const { return rests_on_dates_; }
 
  private:
   void add_pardon(const Record& pardon);
   std::vector<Exclusion> named_by(Verdict verdict, size_t f) const;
   bool crosses_deferred_ends(const Route& routers) const;
+  const Exclusion* find(const Exclusion& exclusion) const;
   void add(Exclusion exclusion);
 
   Sources deferred_;
+  bool rests_on_dates_ = false;
   std::map<std::string, Exclusion> exclusions_;
   std::multimap<Route, std::string> ids_;  // by their routers from the lower end
   SegmentIndex<Verdict> verdicts_;

@@ -302,9 +302,10 @@ void Ledger::on_stored(uint64_t ticket) {
     }
     note_date(record);
     durable.back().superseded = sealed_without(record);
+    const Epoch held = held_from(record);
     const bool is_new = records_.insert_or_assign(record.key, record).second;
     if (is_new && record.kills_keys()) pardoned.push_back(record.parties[0].id);
-    epochs_.on_record(first_open_epoch_of(record), source_of(record), clock_.epoch());
+    epochs_.on_record({first_open_epoch_of(record), held}, source_of(record), clock_.epoch());
   }
   if (durable.empty()) return review_lapses();
   changes_at_ = 0;
@@ -332,12 +333,12 @@ void Ledger::poll() {
     recompute(due);
   } else if (Sources deferred = due_complaints_.left_out(due); deferred != deferred_) {
     deferred_ = std::move(deferred);
-    due_digest_ = ExcludedSet(records_, f(), due, deferred_).digest();
+    set_due(ExcludedSet(records_, f(), due, deferred_));
   }
   note_old_dates(due);
   const bool is_fresh = may_seal(due);
   if (is_fresh) spent_.add(due);
-  if (is_fresh && due_complaints_.in_doubt(due, late_for(due)).empty()) {
+  if (is_fresh && due_complaints_.in_doubt(due, late_for(due, due_repeats_)).empty()) {
     ++counters_.epochs_sealed;
     listener_.on_sealed(due, due_digest_);
     lapses_.spend_liftings(closed_);
@@ -359,12 +360,22 @@ bool Ledger::may_seal(Epoch epoch) const {
   return epochs_.may_seal(epoch) && !spent_.contains(epoch) && !would_lack_a_verdict && !rests_on_a_forgery_;
 }
 
+// Nobody signs an accusation's date, so a liar can hand each one back with an earlier date, again and again. That adds
+// nothing to the epochs that it counted for already.
+Epoch Ledger::held_from(const Record& record) const {
+  const auto held = records_.find(record.key);
+  const bool is_repeat =
+      record.kind == Record::Kind::kAccusation && held != records_.end() && held->second.parties == record.parties;
+  return is_repeat ? held->second.epoch : UINT32_MAX;
+}
+
 // A verdict that has counted at once is in force, so it is late for the epochs in which it then waits for its date.
 // They are skipped until its author, who may have made the date up, is deferred like any other that is late.
-Sources Ledger::late_for(Epoch epoch) const {
-  Sources late = epochs_.late_for(epoch);
+Sources Ledger::late_for(Epoch epoch, Epochs::Repeats repeats) const {
+  Sources late = epochs_.late_for(epoch, repeats);
   for (const Pending& pending : pending_) {
-    if (counts_for(pending.record, epoch)) late.insert(source_of(pending.record));
+    const bool is_harmless = repeats == Epochs::Repeats::kHarmless && held_from(pending.record) <= epoch;
+    if (counts_for(pending.record, epoch) && !is_harmless) late.insert(source_of(pending.record));
   }
   for (const std::string& key : counted_early_) {
     const auto held = records_.find(key);
@@ -409,13 +420,18 @@ void Ledger::note_old_dates(Epoch due) {
   old_dates_.erase(old_dates_.begin(), old_dates_.upper_bound(due));
 }
 
+void Ledger::set_due(const ExcludedSet& due) {
+  due_digest_ = due.digest();
+  due_repeats_ = due.rests_on_dates() ? Epochs::Repeats::kLate : Epochs::Repeats::kHarmless;
+}
+
 void Ledger::recompute(Epoch due) {
   prune();
   closed_ = ExcludedSet(records_, f(), due - 1);
   const ExcludedSet whole(records_, f(), due);
   due_complaints_ = Complaints(records_, whole, f(), due, due);
   deferred_ = due_complaints_.left_out(due);
-  due_digest_ = deferred_.empty() ? whole.digest() : ExcludedSet(records_, f(), due, deferred_).digest();
+  deferred_.empty() ? set_due(whole) : set_due(ExcludedSet(records_, f(), due, deferred_));
   changes_at_ = UINT32_MAX;
   complaints_end_ = 0;
   std::erase_if(counted_early_,

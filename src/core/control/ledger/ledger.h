@@ -289,7 +289,9 @@ class Ledger final : Lapses::Store {
   void note_date(const Record& record);
   void note_old_dates(Epoch due);
   bool may_seal(Epoch epoch) const;
-  Sources late_for(Epoch epoch) const;
+  Epoch held_from(const Record& record) const;
+  Sources late_for(Epoch epoch, Epochs::Repeats repeats = Epochs::Repeats::kLate) const;
+  void set_due(const ExcludedSet& due);
   void recompute(Epoch due);
   Complaints coming_complaints() const;
   bool is_called(size_t round) const;
@@ -346,6 +348,7 @@ class Ledger final : Lapses::Store {
   Epoch changes_at_ = 0;  // both stay as they are until this epoch is due, unless a record comes
   Sources deferred_;
   std::string due_digest_;
+  Epochs::Repeats due_repeats_ = Epochs::Repeats::kLate;
   Epoch complaints_end_ = 0;                                            // none stands from then on
   TokenBucket spoilt_{limits::kSpoiltShare, limits::kSealWait + 1};     // epochs
   TokenBucket late_seconds_{limits::kSpoiltShare, limits::kDelta + 1};  // in which any were found spoilt
