@@ -105,6 +105,14 @@ def test_every_url_refuses_a_stranger_and_each_kind_of_hash_admits_its_user(mesh
             assert site.get("/", ANNA, Padding="x" * 4000, **{f"More{n}": "x" * 4000 for n in range(4)})[0] == 400
 
 
+def test_white_space_or_a_byte_order_mark_is_no_part_of_a_name(mesh: SmallMesh, files: Path) -> None:
+    names = {"bo": "bo ", "cy": " \tcy\t", "di": "\ufeffdi", "ed": "\ufeff ed "}
+    lines = [f"{written}:{BCRYPT}" for written in names.values()]
+    (files / "users").write_text("\n".join([*lines, "\ufeff# a second file", "\ufeff"]))
+    with serving(mesh, files, *with_both(files)) as site:
+        assert {name: site.get("/", f"{name}:sesame")[0] for name in names} == dict.fromkeys(names, 200)
+
+
 def test_changed_users_and_a_renewed_certificate_count_without_a_restart(mesh: SmallMesh, files: Path) -> None:
     with serving(mesh, files, *with_both(files)) as site:
         assert site.get("/", ANNA)[0] == site.get("/", "bo:sesame")[0] == 200
@@ -194,7 +202,8 @@ def test_wrong_files_get_one_clear_line_that_quotes_no_password(files: Path) -> 
     users, certificate, key = with_both(files)
     weak = openssl("passwd", "-apr1", "sesame")
     for text, complaint in [("", "no user"), ("bo:sesame", "users:1: write NAME:HASH"), (f"\nbo:{weak}", "users:2:"),
-                            (f"bo:{BCRYPT[:-1]}", "users:1:"), (f"bo:{BCRYPT}\nbo:{YESCRYPT}", "users:2: this user")]:
+                            (f"bo:{BCRYPT[:-1]}", "users:1:"), (f"bo:{BCRYPT}\nbo:{YESCRYPT}", "users:2: this user"),
+                            (f"bo:{BCRYPT}\nbo :{YESCRYPT}", "users:2: this user")]:
         (files / "users").write_text(text)
         assert complaint in refusal(users)
     assert "name the file" in refusal("--users", "")

@@ -5,6 +5,7 @@
 #include <absl/strings/escaping.h>
 #include <absl/strings/match.h>
 #include <absl/strings/str_split.h>
+#include <absl/strings/strip.h>
 #include <crypt.h>
 #include <openssl/crypto.h>
 
@@ -29,6 +30,11 @@ bool is_strong_hash(const std::string& hash) {
   return hash.size() < CRYPT_OUTPUT_SIZE && std::regex_match(hash, strong);
 }
 
+// Without the white space and the byte order mark that editors leave. Files that were joined have a mark on any line.
+absl::string_view trimmed(absl::string_view text) {
+  return absl::StripAsciiWhitespace(absl::StripPrefix(absl::StripAsciiWhitespace(text), "\xEF\xBB\xBF"));
+}
+
 // No message quotes a line, which may hold a password.
 std::map<std::string, std::string> read_users(const std::filesystem::path& file) {
   std::map<std::string, std::string> hashes;
@@ -36,9 +42,10 @@ std::map<std::string, std::string> read_users(const std::filesystem::path& file)
   int number = 0;
   for (absl::string_view line : absl::StrSplit(text, '\n')) {
     ++number;
-    line = absl::StripAsciiWhitespace(line);
+    line = trimmed(line);
     if (line.empty() || line[0] == '#') continue;
-    const std::pair<std::string, std::string> user = absl::StrSplit(line, absl::MaxSplits(':', 1));
+    std::pair<std::string, std::string> user = absl::StrSplit(line, absl::MaxSplits(':', 1));
+    user.first = std::string(trimmed(user.first));
     if (user.first.empty() || !is_strong_hash(user.second)) {
       throw BadInput(file, number,
                      "write NAME:HASH, with a hash from `htpasswd -nB NAME`, `openssl passwd -6` or `mkpasswd`");
