@@ -19,7 +19,7 @@ So they are not redistributed, and no next hop resolves by them. Later BIRDs wou
 A routing daemon's own routes go with the device, and would go with their sessions anyway. `tallyd` cannot tell a prefix that must wait for the mesh from one that has rightly moved to an uplink, so it lays nothing under them.
 An operator who names them in `routes` gets both: the daemon's route wins by its metric, and the discard route lies below. That is tested with both daemons.
 
-But a daemon that does not see them [resolves its next hops by a shorter route](bugs/next-hop-falls-to-a-shorter-route.md). That page has the routes that FRR is shown against it.
+But a daemon that does not see them [resolves its next hops by a shorter route](bugs/next-hop-falls-to-a-shorter-route.md).
 
 ## A last resort for the same prefix
 

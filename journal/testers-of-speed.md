@@ -5,7 +5,7 @@ The scripts were throwaway ones on the rigs of `tests/e2e`, and are not in the r
 
 ## What broke
 
-Both are in the null routes for [FRR's exposed next hops](bugs/next-hop-falls-to-a-shorter-route.md), as they stood at 0640c184.
+Both are in the null routes for [FRR's exposed next hops](bugs/next-hop-falls-to-a-shorter-route.md), as they stood at 0640c184. Those routes have since been taken out, and the manual asks for the null route again.
 
 **An edge with `redistribute kernel` cuts two other edges apart.** This is new with 028aed6c.
 Edges a, b and c are in full iBGP, and all run. Only a has a shorter route, 10.0.0.0/7, and `redistribute kernel`.
@@ -21,7 +21,7 @@ Its sessions with b time out and stay down, and it loses b's BGP prefixes in bot
 
 **A shorter route that comes while `tallyd` is stopped draws BGP's prefixes, in the clear.** No next hop was exposed while it ran, so it left no null route.
 Both families leak before the sessions time out. dcf500b4 leaks too, but its manual asked FRR's users for `ip route 10.0.0.0/8 Null0 200`, which holds in both versions.
-Since 028aed6c the manual asks for that only under `resolve-via-default`.
+From 028aed6c the manual asked for that only under `resolve-via-default`.
 
 ## What held
 
@@ -41,7 +41,7 @@ No correct router was blamed, none crashed, and no packet came altered or twice.
 | the page's login | Nine odd requests, and one behind an admitted request on the same connection: all refused. Of 18 users files, none admitted a stranger |
 
 One wrong line in the users file shuts everybody out, as documented. That includes a third field, a comment behind the hash, and a hash locked with `!`.
-A blank before the colon, or a byte-order mark on a later line, shuts that user out with no message.
+A blank before the colon, or a byte-order mark on a later line, shut that user out with no message. Both have since been made to read like a clean line.
 
 ## Wrong guesses
 

@@ -9,6 +9,7 @@ from pathlib import Path
 
 import pytest
 from bgp import Bird, Frr
+from known_bug import known_bug
 from namespaces import Host, eventually, needs_root
 from plain_mesh import BIN, Anycast, Mesh, Router
 from test_learned_routes import await_next_look
@@ -323,6 +324,36 @@ def test_nor_does_one_that_has_come_since_the_start_and_its_discard_route_goes_w
     a.host.run(f"ip route delete {last_resort}")
     a.start()
     eventually(lambda: "metric 2048" not in a.host.run("ip route") and "tally0" in way(a, "10.2.0.7"), "it to go")
+
+
+@SPEAKERS
+@pytest.mark.parametrize("is_guarded", [False, True])
+def test_a_null_route_keeps_bgps_next_hops_from_a_shorter_route(
+    edge: Edge, speaker: type[Frr | Bird], is_guarded: bool
+) -> None:
+    """The daemon sees no discard route, and keeps its peer's routes until the session has timed out."""
+    a, b = edge.mesh
+    anycast = Anycast([b], *BY_BGP)
+    edge.settings["routes"] += list(BY_BGP)
+    edge.start()
+    ingress, egress = speaker(a, [b], 100), speaker(b, [a], 100)
+    guards = {prefix: None for prefix in edge.settings["routes"][:2] if is_guarded}
+    ingress.add_static_routes({"10.0.0.0/7": "198.19.0.2", "2001:db8::/31": "fd19::2"} | guards)
+    egress.announce(*BY_BGP)
+    eventually(lambda: all(f"via {hop} " in way(a, one) for one, hop in zip(BY_BGP.values(), (b.address, b.address6))),
+               "BGP's routes")
+    a.kill()
+    seen: set[str] = set()
+
+    def has_timed_out() -> bool:
+        seen.update(edge.in_the_clear(*BY_BGP.values()).intersection(BY_BGP.values()))
+        return not egress.has_a_session() and not ingress.has_a_session()
+
+    eventually(has_timed_out, "the sessions to end")
+    a.start()
+    anycast.expect(a, BY_BGP.values(), "b")
+    with contextlib.nullcontext() if is_guarded else known_bug("next-hop-falls-to-a-shorter-route"):
+        assert seen == set()
 
 
 @pytest.mark.parametrize("successor", ["10.9.0.0/16", "10.9.0.0/24", "10.8.0.0/15"], ids=["same", "part", "wider"])

@@ -31,8 +31,8 @@ PrefixSet discards_with(uint32_t metric) {
   return {found.begin(), found.end()};
 }
 
-void add_or_tell_why_not(const PlainRoute& route, std::string& refusal, ToDaemons kind = ToDaemons::kHidden) try {
-  add_discard_route(route, kind);
+void add_or_tell_why_not(const PlainRoute& route, std::string& refusal) try {
+  add_discard_route(route);
 } catch (const std::system_error& error) {
   if (error.code() != std::errc::operation_not_supported) refusal = error.what();  // or the kernel has no IPv6
 }
@@ -83,8 +83,7 @@ std::vector<std::filesystem::path> likely_state_folders(const std::filesystem::p
 
 }  // namespace
 
-DiscardRoutes::DiscardRoutes(const DaemonConfig& config)
-    : metric_(discard_metric_for(config.tun)), visible_metric_(kFirstMetric + (metric_ - kFirstMetric + 1) % kMetrics) {
+DiscardRoutes::DiscardRoutes(const DaemonConfig& config) : metric_(discard_metric_for(config.tun)) {
   if (config.learn_routes) inherited_ = read_discard_routes(metric_);
 }
 
@@ -113,21 +112,6 @@ std::string DiscardRoutes::keep_only(std::span<const wire::Prefix> prefixes, con
     if (outranking.contains(prefix)) remove_discard_route({prefix, LastResorts::kRank});
     remove_discard_route({prefix, metric_});
   }
-  return refusal;
-}
-
-std::vector<wire::Prefix> DiscardRoutes::visible() const {
-  return read_discard_routes(visible_metric_, ToDaemons::kVisible);
-}
-
-std::string DiscardRoutes::keep_visible(std::span<const wire::Prefix> prefixes) const {
-  const std::vector<wire::Prefix> found = visible();
-  PrefixSet unwanted(found.begin(), found.end());
-  std::string refusal;
-  for (const wire::Prefix& prefix : prefixes) {
-    if (unwanted.erase(prefix) == 0) add_or_tell_why_not({prefix, visible_metric_}, refusal, ToDaemons::kVisible);
-  }
-  for (const wire::Prefix& prefix : unwanted) remove_discard_route({prefix, visible_metric_}, ToDaemons::kVisible);
   return refusal;
 }
 

@@ -25,10 +25,6 @@ class DiscardRoutes {
   // Also removes the others. Unless `last_resorts` are all, it leaves what may outrank one. Throws std::system_error.
   std::string keep_only(std::span<const wire::Prefix> prefixes, const LastResorts& last_resorts, bool are_all);
 
-  // The ones that FRR sees, for exposed next hops. The second is as keep_only().
-  std::vector<wire::Prefix> visible() const;
-  std::string keep_visible(std::span<const wire::Prefix> prefixes) const;
-
   // An earlier run may have learned prefixes whose file is lost. So a router that learns leaves the routes that it has
   // found, until it knows what has become of those prefixes.
   void account_for(std::span<const wire::Prefix> known);
@@ -39,7 +35,6 @@ class DiscardRoutes {
 
  private:
   uint32_t metric_;
-  uint32_t visible_metric_;  // IPv6 has no two routes that differ only in their protocol
   std::vector<wire::Prefix> inherited_;
 };
 

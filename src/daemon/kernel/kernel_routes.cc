@@ -216,24 +216,6 @@ std::optional<uint8_t> KernelRoutes::longest_route_to(const wire::Address& addre
   return longest;
 }
 
-std::optional<wire::Prefix> KernelRoutes::longest_route_elsewhere(
-    const wire::Address& address, absl::FunctionRef<bool(uint32_t)> is_passed_over) const {
-  const auto leads_elsewhere = [&](const Entry& entry) {
-    Hops hops;
-    add_hops(entry.target, entry.weight, hops);
-    return hops.empty() && !went_with_its_object(entry) && !is_passed_over(entry.metric);
-  };
-  const bool is_ipv4 = wire::is_ipv4(address);
-  for (const uint8_t length : main_.lengths[is_ipv4]) {
-    if (length == (is_ipv4 ? 96 : 0)) break;
-    const wire::Prefix prefix = wire::Prefix::covering(address, length);
-    const Shard& shard = main_.shards[shard_of(prefix)];
-    const auto route = shard.find(prefix);
-    if (route != shard.end() && std::ranges::any_of(route->second, leads_elsewhere)) return prefix;
-  }
-  return std::nullopt;
-}
-
 wire::NextHops KernelRoutes::next_hops_in(const Table& table, const wire::IpHeader& header) const {
   Hops hops = find(table, header);
   if (hops.empty()) return {};

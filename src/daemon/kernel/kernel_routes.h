@@ -6,7 +6,6 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
-#include <absl/functional/function_ref.h>
 
 #include <atomic>
 #include <map>
@@ -96,9 +95,6 @@ class KernelRoutes {
 
   // The length of the longest route into the mesh, in any table, that holds the address.
   std::optional<uint8_t> longest_route_to(const wire::Address& address) const;
-  // The main table's longest that does not lead into the mesh, but for a default route and those with such a metric.
-  std::optional<wire::Prefix> longest_route_elsewhere(const wire::Address& address,
-                                                      absl::FunctionRef<bool(uint32_t)> is_passed_over) const;
   bool is_local(const wire::Address& address) const { return local_.find(address).has_value(); }
 
   size_t prefixes() const { return main_.prefixes + other_prefixes_; }  // but for those that only lead elsewhere

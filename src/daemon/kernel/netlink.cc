@@ -59,10 +59,7 @@ int change_address(uint16_t type, uint16_t flags, unsigned device, const wire::A
 
 constexpr unsigned kNoDevice = 0;  // for a discard route
 
-uint8_t protocol_of(ToDaemons kind) { return kind == ToDaemons::kHidden ? RTPROT_KERNEL : RTPROT_BOOT; }
-
-void change_route(uint16_t type, uint16_t flags, unsigned device, const PlainRoute& route,
-                  ToDaemons kind = ToDaemons::kVisible) {
+void change_route(uint16_t type, uint16_t flags, unsigned device, const PlainRoute& route) {
   const bool is_ipv4 = wire::is_ipv4(route.prefix.address);
   const size_t size = is_ipv4 ? 4 : 16;
   Buffer bytes(1024);
@@ -71,7 +68,7 @@ void change_route(uint16_t type, uint16_t flags, unsigned device, const PlainRou
   header.rtm_family = is_ipv4 ? AF_INET : AF_INET6;
   header.rtm_dst_len = route.prefix.length - 8 * (16 - size);
   header.rtm_table = RT_TABLE_MAIN;
-  header.rtm_protocol = protocol_of(kind);
+  header.rtm_protocol = device == kNoDevice ? RTPROT_KERNEL : RTPROT_BOOT;
   header.rtm_scope = device == kNoDevice ? RT_SCOPE_UNIVERSE : RT_SCOPE_LINK;
   if (type == RTM_DELROUTE) header.rtm_scope = RT_SCOPE_NOWHERE;  // which fits any
   header.rtm_type = device == kNoDevice ? RTN_UNREACHABLE : RTN_UNICAST;
@@ -246,25 +243,23 @@ std::vector<PlainRoute> read_plain_routes(unsigned device) {
   return routes;
 }
 
-std::vector<wire::Prefix> read_discard_routes(uint32_t metric, ToDaemons kind) {
+std::vector<wire::Prefix> read_discard_routes(uint32_t metric) {
   std::vector<wire::Prefix> prefixes;
   const auto note = [&](const nlmsghdr& message) {
     const auto route = prefix_and_metric_in(message);
     if (route && route->metric == metric && table_in(message) == RT_TABLE_MAIN) prefixes.push_back(route->prefix);
   };
   for (const uint8_t family : {AF_INET, AF_INET6})
-    dump_routes_like({.rtm_family = family, .rtm_protocol = protocol_of(kind), .rtm_type = RTN_UNREACHABLE}, 0, note,
+    dump_routes_like({.rtm_family = family, .rtm_protocol = RTPROT_KERNEL, .rtm_type = RTN_UNREACHABLE}, 0, note,
                      "read the discard routes");
   return prefixes;
 }
 
-void add_discard_route(const PlainRoute& route, ToDaemons kind) {
-  change_route(RTM_NEWROUTE, NLM_F_CREATE | NLM_F_APPEND, kNoDevice, route, kind);
+void add_discard_route(const PlainRoute& route) {
+  change_route(RTM_NEWROUTE, NLM_F_CREATE | NLM_F_APPEND, kNoDevice, route);
 }
 
-void remove_discard_route(const PlainRoute& route, ToDaemons kind) {
-  change_route(RTM_DELROUTE, 0, kNoDevice, route, kind);
-}
+void remove_discard_route(const PlainRoute& route) { remove_route(kNoDevice, route); }
 
 std::vector<PlainRoute> read_discarding_routes(bool is_ipv4, bool with_objects) {
   std::vector<PlainRoute> routes;

@@ -41,12 +41,11 @@ std::vector<PlainRoute> read_plain_routes(unsigned device);
 void add_route(unsigned device, const PlainRoute& route);
 void remove_route(unsigned device, const PlainRoute& route);
 
-// The same for `unreachable` routes. One is added behind the others of its prefix and metric. A hidden one has the
-// protocol `kernel`, which routing daemons and network managers pass over.
-enum class ToDaemons : uint8_t { kHidden, kVisible };
-std::vector<wire::Prefix> read_discard_routes(uint32_t metric, ToDaemons kind = ToDaemons::kHidden);
-void add_discard_route(const PlainRoute& route, ToDaemons kind = ToDaemons::kHidden);
-void remove_discard_route(const PlainRoute& route, ToDaemons kind = ToDaemons::kHidden);
+// The same for `unreachable` routes with the protocol `kernel`, which routing daemons and network managers pass over.
+// One is added behind the others of its prefix and metric.
+std::vector<wire::Prefix> read_discard_routes(uint32_t metric);
+void add_discard_route(const PlainRoute& route);
+void remove_discard_route(const PlainRoute& route);
 
 // The main table's black holes and the like. To find those that lead to a nexthop object, the kernel must hand over
 // all routes. Throws std::system_error.

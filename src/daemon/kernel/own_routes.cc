@@ -61,11 +61,7 @@ OwnRoutes::Terms::Terms(const DaemonConfig& config) {
 }
 
 OwnRoutes::OwnRoutes(unsigned device, const DaemonConfig& config, Alarm alarm)
-    : device_(device),
-      alarm_(std::move(alarm)),
-      terms_(config),
-      discards_(config),
-      other_ways_(other_ways_shown_by(discards_.visible())) {}
+    : device_(device), alarm_(std::move(alarm)), terms_(config), discards_(config) {}
 
 void OwnRoutes::start() {
   look_and_report();
@@ -107,19 +103,6 @@ void OwnRoutes::add_last_resorts(const LastResorts& news) {
   if (!unread_last_resorts_) unread_last_resorts_.emplace();
   unread_last_resorts_->add(news);
   news_.notify_one();
-}
-
-void OwnRoutes::set_other_ways(OtherWays ways) {
-  const std::lock_guard lock(news_mutex_);
-  if (ways == other_ways_) return;
-  other_ways_ = std::move(ways);
-  has_news_ = true;
-  news_.notify_one();
-}
-
-OtherWays OwnRoutes::other_ways() {
-  const std::lock_guard lock(news_mutex_);
-  return other_ways_;
 }
 
 void OwnRoutes::on_frr_seen() {
@@ -206,15 +189,11 @@ std::string OwnRoutes::look(bool is_trial) {
   std::string refusal;
   absl::flat_hash_set<wire::Prefix> held;
   absl::flat_hash_set<wire::Prefix> refused;
-  const OtherWays ways = other_ways();  // first, as the last resorts among them are told earlier
   read_last_resorts();
   const LastResorts shown = last_resorts_ ? LastResorts() : LastResorts::shown_by(own);
   const LastResorts& last_resorts = last_resorts_ ? *last_resorts_ : shown;
   const Prefixes prefixes = wanted_prefixes(last_resorts);
-  const Prefixes exposed = not_within(exposed_next_hops(ways, prefixes, last_resorts), terms_.fallbacks);
-  Prefixes routed = prefixes;
-  std::ranges::copy(exposed, std::back_inserter(routed));
-  for (const PlainRoute& route : routes_for(routed, sources, last_resorts)) {
+  for (const PlainRoute& route : routes_for(prefixes, sources, last_resorts)) {
     const auto there = found.extract({route.prefix, route.metric});
     const bool is_main = route.metric == kMetric;
     if (!there && is_main && held_.contains(route.prefix)) has_lost_ = true;
@@ -232,7 +211,6 @@ std::string OwnRoutes::look(bool is_trial) {
   held_ = std::move(held);
   refused_ = std::move(refused);
   if (std::string why = put_discards_under(prefixes, last_resorts); !why.empty()) refusal = std::move(why);
-  if (std::string why = put_null_routes_under(exposed); !why.empty()) refusal = std::move(why);
   for (const auto& [key, route] : found) remove_route(device_, route);
   is_first_look_ = false;
   return refusal;
@@ -246,14 +224,6 @@ std::string OwnRoutes::put_discards_under(const Prefixes& prefixes, const LastRe
   discards_.make_way_for(terms_.neighbors);
   awaits_all_ = discards_.has_inherited();
   return discards_.keep_only(not_within(prefixes, terms_.fallbacks), last_resorts, last_resorts_.has_value());
-}
-
-// Few hosts need any, and to list them takes the kernel through its whole table.
-std::string OwnRoutes::put_null_routes_under(const Prefixes& exposed) {
-  may_have_null_routes_ |= !exposed.empty();
-  std::string refusal = may_have_null_routes_ ? discards_.keep_visible(exposed) : "";
-  may_have_null_routes_ = !exposed.empty();
-  return refusal;
 }
 
 // Only the device's own address serves `masquerade` and `redirect`. FRR counts for good, as it may only be restarting.

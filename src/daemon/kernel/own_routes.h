@@ -7,7 +7,6 @@
 #include <condition_variable>
 #include <thread>
 
-#include "daemon/exposed_next_hops.h"
 #include "daemon/kernel/discard_routes.h"
 #include "daemon/kernel/last_resorts.h"
 #include "daemon/kernel/source_addresses.h"
@@ -45,8 +44,6 @@ class OwnRoutes {
   void on_news();
   void on_device_back() { is_device_back_ = true; }
   void add_last_resorts(const LastResorts& news);
-  void set_other_ways(OtherWays ways);
-  OtherWays other_ways();
   void on_frr_seen();
   bool awaits_all() const { return awaits_all_; }
   // Whether a route has gone since the last call. Other programs' routes may have gone with it, as silently.
@@ -73,13 +70,12 @@ class OwnRoutes {
   Prefixes wanted_prefixes(const LastResorts& last_resorts);
   std::string put_discards_under(const Prefixes& prefixes, const LastResorts& last_resorts);
   std::vector<PlainRoute> read_own_routes() const;
-  std::string put_null_routes_under(const Prefixes& exposed);
   MeshSources mend_addresses();
   void serve_translation(MeshSources& sources);
 
   unsigned device_;
   Alarm alarm_;
-  std::mutex mutex_;  // for these twelve, and held through a look
+  std::mutex mutex_;  // for these eleven, and held through a look
   Terms terms_;
   Prefixes others_;
   DiscardRoutes discards_;
@@ -89,17 +85,15 @@ class OwnRoutes {
   std::optional<LastResorts> last_resorts_;
   bool is_first_look_ = true;
   std::string last_refusal_;
-  bool may_have_null_routes_ = true;
   bool is_translation_unserved_ = false;
   std::atomic<bool> has_seen_frr_ = false;
   std::atomic<bool> awaits_all_ = true;
   std::atomic<bool> has_lost_ = false;
   std::atomic<bool> is_device_back_ = false;
-  std::mutex news_mutex_;  // for these four
+  std::mutex news_mutex_;  // for these three
   std::condition_variable_any news_;
   bool has_news_ = false;
   std::optional<LastResorts> unread_last_resorts_;
-  OtherWays other_ways_;
   std::jthread thread_;
 };
 

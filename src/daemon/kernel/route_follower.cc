@@ -21,7 +21,6 @@ constexpr size_t kLargestRead = 64 << 10;          // the kernel fills at most h
 constexpr int kNotificationBytes = 32 << 20;       // some 60,000 of them, and used only while they wait
 constexpr auto kGathering = 5ms;                   // else each change would wake two threads, and slow whoever makes it
 constexpr auto kResyncSpacing = 1s;                // from the end of one to the next
-constexpr auto kSearchSpacing = 500ms;             // a search holds up the loop
 constexpr std::chrono::milliseconds kNap = 100ms;  // between looks at whether to stop
 
 auto open_socket(int flags) {
@@ -84,7 +83,6 @@ void RouteFollower::follow() {
     read_notifications([this](const nlmsghdr& message) { on_message(message); });
     hand_over();
     if (const auto news = last_resorts_.take_news()) own_.add_last_resorts(*news);
-    seek_other_ways();
     is_reading_ = is_in_doubt_;
     std::this_thread::sleep_for(kGathering);
     if (unapplied_batches_ == 0) log_.set_has_other_tables(routes_.has_other_tables());
@@ -170,8 +168,7 @@ void RouteFollower::on_message(const nlmsghdr& message) {
   is_in_doubt_ |= hidden_deletions_.may_follow(message);
   auto change = read_change(message, device_);
   if (!change) return;
-  may_have_other_ways_ = true;
-  if (is_of_frr(message)) own_.on_frr_seen(), frrs_next_hops_.see(*change);
+  if (is_of_frr(message)) own_.on_frr_seen();
   if (const auto* route = std::get_if<RouteChange>(&*change)) is_in_doubt_ |= !last_resorts_.see(message, *route);
   if (const auto life = life_left(message); life && may_lead_into_mesh(*change)) {
     if (*life < 0s) return;
@@ -181,16 +178,6 @@ void RouteFollower::on_message(const nlmsghdr& message) {
   if (may_lead_into_mesh(*change) && std::get<RouteChange>(*change).table != RouteChange::kMainTable)
     log_.expect_other_table();
   add(std::move(*change));
-}
-
-// On the loop, behind the changes that it has been handed.
-void RouteFollower::seek_other_ways() {
-  if (!may_have_other_ways_ || frrs_next_hops_.all().empty() || read_clock() < next_search_) return;
-  may_have_other_ways_ = false;
-  next_search_ = read_clock() + kSearchSpacing;
-  asio::post(loop_, [this, next_hops = frrs_next_hops_.all()] {
-    if (routes_.is_whole()) own_.set_other_ways(other_ways_of(next_hops, routes_));
-  });
 }
 
 void RouteFollower::add(KernelChange change) {

@@ -35,7 +35,6 @@ class RouteFollower {
   void on_message(const nlmsghdr& message);
   void add(KernelChange change);
   void hand_over();
-  void seek_other_ways();
 
   asio::io_context& loop_;
   KernelRoutes& routes_;
@@ -50,9 +49,6 @@ class RouteFollower {
   std::atomic<bool> is_reading_ = true;  // or must read all again
   HiddenDeletions hidden_deletions_;
   LastResortFinder last_resorts_;
-  FrrsNextHops frrs_next_hops_{own_.other_ways()};
-  bool may_have_other_ways_ = false;  // than at the last search
-  Instant next_search_{};
   size_t resyncs_ = 0;
   bool is_in_doubt_ = true;
   bool is_device_up_ = true;
