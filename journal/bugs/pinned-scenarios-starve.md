@@ -90,3 +90,8 @@ For the last three rows, "after" is 0fbbdba6. There `seed-16002324` and `fuzz-62
 
 **Since the sharing of links and shunning.** Ten pinned scenarios starve a stream and are expected to fail, where seven did before. `fuzz-85` and `surge-beside-many-customers` hold again.
 `fuzz-30` and the seeds 7001946, 7029209, 9001373 and 618561174 are new on the list, and were not traced one by one. Which ones fail changes with every change of timing.
+
+## `seed-9000016`, on other seeds
+
+It holds on its own seed, on 20 other draws, and on 159 of the seeds 1 to 160. On seed 11, `unstable:r0:r1` ends at 234.3 s, and r0 at once declares `unstable:r0:r1:r2` for an outage beyond its budget.
+That link last failed at 173.6 s, so the verdict seems to have waited behind the link's. It moves s0 to links of 78 kbit/s, where it gets about a third of its packets. Not mended.
