@@ -52,3 +52,30 @@ A blank before the colon, or a byte-order mark on a later line, shut that user o
 ## Not tried
 
 More than 30 routers, high rates, a loss of power, a processor without AVX-512, BIRD, address translation, and the firewall's sets for bundles and metrics.
+
+## The page, by a second tester
+
+A tester who wrote none of it read [the page's new parts](page-operations.md), and tried them at d238a735 in a browser: seven plain routers, `f` = 2, and sockets that lie. Each case ran once.
+No liar got a verdict shown against another router. But the page said these false things.
+
+| who | what was done | the page said | at dcf500b4 |
+|---|---|---|---|
+| one liar, all heard | y reports one `link_down` for the only link of e | "down e", though e answers, and without "by the word of y" | e was drawn as down |
+| two liars, all heard | the same for both links of d | "down d" | d was drawn as down |
+| one liar, all heard | a dates a `link_down` three days back, and its `link_up` at the mesh's start | each of its four neighbours "was down" for 3 days | no such list |
+| nobody | y is killed, which cuts e off | "down e", though e answers, and never "no way to e". As routers stop one by one, the last to answer are all `down` | e was drawn as down |
+| one liar, all heard | a makes up a full link to "c, a traitor" | "Full, with what each is offered: a to c, a traitor (500%)" | not shown |
+| one liar and one correct router heard | a shows a signed order that the operator has undone | "avoided c", held by 1 of 2, with no warning | no orders shown |
+| one liar, all heard | a says that its links are drained, but not at its end | four drained links, with no end named, though the other ends deny it | not run |
+
+The first four are in `add_router_outages` and `live_outages`, which do not weigh that the router itself answers. The fifth is in `Crowding::cost_text`, which does not look at the map.
+A liar that flaps its drains also pushes the true ended rows out of the list's twelve within seconds.
+
+These held:
+
+- **Evidence.** `tally-verify` accepts the download of a conviction and of an accusation. It is still served once all routers have stopped. A wrong or missing password gets 401, and a foreign `Host` without a login 403.
+- **Markup** in a router's name, its site and a neighbour's name is shown as text.
+- **A false map** beside one correct router changes nothing. A lone liar draws what it likes, under "This view may be behind".
+- **Orders.** An undone one is left out once two correct routers are heard. A liar cannot put its own reason on a true order by a changed or malformed date, nor hide an order from one correct router.
+
+Not tried: rates under traffic, TLS, a NOC, and more than seven routers.
