@@ -20,7 +20,7 @@ Only the last one is resent now, as in TCP's tail loss probe (31 MB).
 
 ## The rules
 
-[The manual](../docs/policy.md#stalls-all-around) has them. All but the repairs need `shortage` from more than `f` neighbours, so faulty routers cannot bring them about where no correct router sees one. Where one does, [a single neighbour's stalls are enough](second-reading-speed.md#found). And all follow the length of stalls that have *ended*, as a silence may be a crash.
+[The manual](../docs/policy.md#stalls-all-around) has them. All but the repairs need `shortage` from more than `f` neighbours, so faulty routers cannot bring them about where no correct router sees one. Where one does, [a single neighbour's stalls were enough](second-reading-speed.md#found) at first, and the figures below are of that rule. A stall must now be the router's own, or be reached by more than `f` neighbours; one neighbour's bears only on the link to it. And all follow the length of stalls that have *ended*, as a silence may be a crash.
 
 ## What each gains by itself
 

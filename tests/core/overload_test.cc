@@ -51,7 +51,7 @@ TEST_F(AnOverloadState, RemembersWhenItStoodStillForWantOfCpu) {
 
 TEST_F(AnOverloadState, HeedsStallsOnlyWhileMoreThanFNeighboursSeeAShortage) {
   constexpr size_t kF = 2;
-  overload_.on_late_answer(2s);
+  for (int neighbor = 0; neighbor <= int{kF}; ++neighbor) overload_.on_stall(wire::router_id(neighbor), 2s, kF);
   for (int witness = 0; witness <= int{kF}; ++witness) {
     EXPECT_EQ(overload_.longest_stall(), 0s);
     EXPECT_FALSE(overload_.is_amid_stalls());
@@ -63,6 +63,32 @@ TEST_F(AnOverloadState, HeedsStallsOnlyWhileMoreThanFNeighboursSeeAShortage) {
   EXPECT_FALSE(overload_.is_amid_stalls());
   for (int poll = 0; poll < 300; ++poll) poll_after(20ms);
   EXPECT_EQ(overload_.longest_stall(), 0s);
+}
+
+TEST_F(AnOverloadState, LetsTheStallsOfFNeighboursBearOnlyOnTheLinksToThem) {
+  constexpr size_t kF = 2;
+  const auto let_liars_stall = [&] {
+    for (int witness = 0; witness <= int{kF}; ++witness) overload_.on_witness(wire::router_id(witness), kF);
+    for (int liar = 0; liar < int{kF}; ++liar) overload_.on_stall(wire::router_id(liar), 3s, kF);
+  };
+  const RouterId correct = wire::router_id(kF);
+  let_liars_stall();
+  EXPECT_FALSE(overload_.is_amid_stalls());
+  EXPECT_EQ(overload_.longest_stall(), 0s);
+  EXPECT_EQ(overload_.longest_stall(correct), 0s);
+  EXPECT_EQ(overload_.longest_stall(wire::router_id(0)), 3s);
+
+  // They can neither lengthen a true stall, nor keep it fresh.
+  overload_.on_stall(correct, 400ms, kF);
+  EXPECT_TRUE(overload_.is_amid_stalls());
+  EXPECT_EQ(overload_.longest_stall(), 400ms);
+  for (int poll = 0; poll < 300; ++poll) poll_after(20ms), let_liars_stall();
+  EXPECT_FALSE(overload_.is_amid_stalls());
+  EXPECT_LT(overload_.longest_stall(), 300ms);
+
+  poll_after(1s);
+  EXPECT_TRUE(overload_.is_amid_stalls());
+  EXPECT_EQ(overload_.longest_stall(correct), 1s);
 }
 
 TEST_F(AnOverloadState, ShedsNothingForTwoPauses) {

@@ -10,7 +10,8 @@ namespace {
 using testing::IsEmpty;
 
 // a sends to z by way of m, or else of n. Those four and the witnesses w0 and w1 are all joined, and each has three
-// neighbours that lag. The router p, which they all have too, stalls for 2 s in every 5.
+// neighbours that lag. The router p, which they all have too, stalls for 2 s in every 5. As f is 1, that could be
+// feigned, so the laggard l0 stalls between p's turns. It does so for longer, so that p's stalls are those that count.
 struct StallingMesh {
   static constexpr double kDeadTimeS = 0.8;
   static constexpr int kPps = 500;
@@ -18,6 +19,7 @@ struct StallingMesh {
   std::string events{};
   int duration_s = 25;
   bool is_short = true;  // else nobody lags, so that one router's stalls could be feigned
+  bool does_l0_stall = true;
 
   void pause(std::string_view routers, double for_s, double every_s, double from_s, double to_s) {
     for (int turn = 0; from_s + turn * every_s < to_s; ++turn)
@@ -34,7 +36,12 @@ struct StallingMesh {
       for (const std::string_view other : {"l0", "l1", "l2", "p"}) join(router, other, 50);
       if (router[0] != 'w') join(router, "w0", 9), join(router, "w1", 9);
     }
-    if (is_short) pause("l0, l1, l2", 0.055, 0.06, 1, duration_s);
+    if (is_short) pause(does_l0_stall ? "l1, l2" : "l0, l1, l2", 0.055, 0.06, 1, duration_s);
+    if (is_short && does_l0_stall) {
+      for (int from_s = 1; from_s < duration_s; from_s += 5)
+        pause("l0", 0.055, 0.06, from_s + 0.01, std::min<double>(from_s + 2.44, duration_s));
+      pause("l0", 2.5, 5, 3.5, duration_s);
+    }
     pause("p", 2, 5, 6, duration_s);
     constexpr auto kScenario = R"(
 duration_s: {}
@@ -84,6 +91,10 @@ TEST(AmidLongStalls, ALinkOutlastsFourDeadTimesUnlessTheStallsCouldBeFeigned) {
   EXPECT_THAT(on_m(StallingMesh{.events = kLongStall, .is_short = false}.play(), "link_down"), testing::SizeIs(1));
 }
 
+TEST(OneRouterThatStallsAmidAShortage, KeepsNoOtherRoutersLinkUp) {
+  EXPECT_THAT(on_m(StallingMesh{.events = kLongStall, .does_l0_stall = false}.play(), "link_down"), testing::SizeIs(1));
+}
+
 TEST(AmidLongStalls, ACrashIsBypassedAtOnceAndFailsItsLinksWithinTwelveDeadTimes) {
   const auto records = StallingMesh{.events = "{at_s: 12, crash: [m]},", .duration_s = 40}.play();
   EXPECT_LE(seconds_lost(records, 0), 0.5);
@@ -99,7 +110,9 @@ TEST(AmidLongStalls, ACrashCostsFourDeadTimesOnceStallsHaveUsedUpTheBackups) {
 }
 
 TEST(AmidLongStalls, ARouterDoesNotWakeToAPileOfRepairsAndProbes) {
-  EXPECT_LE(StallingMesh{.events = kLongStall}.play().report.totals().repair_bytes, 100'000);
+  const auto repairs = [](StallingMesh mesh) { return static_cast<int64_t>(mesh.play().report.totals().repair_bytes); };
+  EXPECT_LE(repairs({.events = kLongStall, .does_l0_stall = false}), 100'000);
+  EXPECT_LE(repairs({.events = kLongStall}) - repairs({}), 100'000 - repairs({.does_l0_stall = false}));  // l0's apart
   EXPECT_LE(cost_of(kLongStall, "link_probes"), 150);
 }
 

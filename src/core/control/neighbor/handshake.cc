@@ -42,7 +42,7 @@ void Handshake::poll() {
   // A burst of loss takes a number of datagrams, however far apart they are, so sparse greetings would draw it out.
   // But a neighbour that stalls must read and answer every one.
   const Duration longest = std::max(peer_ ? 2 * limits::kGreetingPause : 10 * limits::kGreetingPause,
-                                    std::min(context_.overload.longest_stall() / 2, limits::kLagMemory));
+                                    std::min(context_.overload.longest_stall(neighbor_) / 2, limits::kLagMemory));
   pause_ = std::clamp(pause_ * 3 / 2, limits::kGreetingPause, longest);
   next_greeting_ = now + pause_;
   greet({cookie_, 0});

@@ -97,7 +97,8 @@ void FastReroute::on_notice(const wire::Notice& notice) {
 
 // Amid stalls a link outlasts the hold, and stalls may have used up the budget. A crash must not cost more for that.
 bool FastReroute::is_failure_put_off(const Reroute& reroute) const {
-  return links_.overload().longest_stall() > links_.dead_time() && clock_.now() >= reroute.silent_since + hold_;
+  return links_.overload().longest_stall(reroute.route[1]) > links_.dead_time() &&
+         clock_.now() >= reroute.silent_since + hold_;
 }
 
 void FastReroute::begin(Reroute& reroute) {

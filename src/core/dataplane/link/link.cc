@@ -37,7 +37,7 @@ void Link::on_greeting(Bytes datagram) {
   const Incarnation before = std::exchange(context_.last_met[neighbor()], peer_);
   const bool has_rebooted = before != Incarnation{} && before != peer_;
   if (has_rebooted) health_.slowness = {};  // it was dead, and not slow
-  if (before == peer_) context_.overload.on_stall(slowness());
+  if (before == peer_) context_.overload.on_stall(neighbor(), slowness(), context_.self.certificate.max_compromised);
   health_.circuits.restart();
   follow_circuits();
   session_ = std::make_unique<Session>(context_, wire::Certificate::Link{neighbor(), terms_.cost, capacity_bps()},

@@ -1,6 +1,9 @@
 #include "dataplane/link/overload.h"
 
+#include <algorithm>
+#include <functional>
 #include <utility>
+#include <vector>
 
 #include "dataplane/link/silence.h"
 
@@ -10,10 +13,19 @@ namespace {
 constexpr Duration kLongestAftermath = 2min;  // of a shortage that this router has seen for itself
 constexpr int kPatienceFactor = 4;            // the next wait may be so much longer than any before it
 
+// The largest value that more than f of them reach.
+template <typename T>
+T reached_by_more_than(size_t f, std::vector<T> values) {
+  const auto nth = values.begin() + static_cast<ptrdiff_t>(f);
+  std::ranges::nth_element(values, nth, std::greater());
+  return *nth;
+}
+
 }  // namespace
 
 void Overload::on_poll(uint64_t packets_offered, bool shares_core) {
-  if (is_input_stale()) paused_at_ = clock_.now(), on_stall(input_wait());
+  if (is_input_stale()) paused_at_ = clock_.now();
+  if (input_wait() > limits::kStalledAnswer) stalls_.add(clock_.now(), input_wait());
   if (input_wait() > limits::kLate && has(kLagging | kShortage)) note_standstill();
   const Duration lag = std::min(clock_.now() - std::exchange(polled_, clock_.now()), limits::kLongestLag);
   control_queue_.add(clock_.now(), lag);
@@ -74,10 +86,24 @@ void Overload::on_witness(RouterId neighbor, size_t f) {
   if (count_in(witnesses_, neighbor) > std::max<size_t>(f, 1)) shortage_at_ = saw_stalls_at_ = told_at_ = clock_.now();
 }
 
-void Overload::on_stall(Duration length) {
+void Overload::on_stall(RouterId neighbor, Duration length, size_t f) {
   if (length <= limits::kStalledAnswer) return;
-  stalls_.add(clock_.now(), length);
-  stalled_at_ = clock_.now();
+  neighbors_stalls_[neighbor].add(clock_.now(), length);
+  if (neighbors_stalls_.size() <= f) return;
+  std::vector<Duration> lengths;
+  std::vector<Instant> times;
+  for (const auto& [_, stalls] : neighbors_stalls_) {
+    lengths.push_back(stalls.longest.at(clock_.now()));
+    times.push_back(stalls.last);
+  }
+  stalls_.longest.add(clock_.now(), reached_by_more_than(f, std::move(lengths)));
+  stalls_.last = std::max(stalls_.last, reached_by_more_than(f, std::move(times)));
+}
+
+Duration Overload::longest_stall(RouterId neighbor) const {
+  if (!is_shortage_wide()) return 0s;
+  const auto its = neighbors_stalls_.find(neighbor);
+  return std::max(longest_stall(), its == neighbors_stalls_.end() ? 0s : its->second.longest.at(clock_.now()));
 }
 
 void Overload::on_news(size_t routers) {

@@ -45,9 +45,9 @@ class Overload {
   // A new record or advertisement, which all those routers must check.
   void on_news(size_t routers);
   // A neighbour has answered a probe so late.
-  void on_late_answer(Duration wait) { answers_.add(clock_.now(), wait), on_stall(wait); }
-  // Of this router or a neighbour, once it has ended. Until then it could be a crash.
-  void on_stall(Duration length);
+  void on_late_answer(Duration wait) { answers_.add(clock_.now(), wait); }
+  // Once it has ended. Until then it could be a crash.
+  void on_stall(RouterId neighbor, Duration length, size_t f);
   // It has answered late, or says that it is behind.
   void on_stalled_neighbor(RouterId neighbor, size_t f);
   // That neighbour is_witness().
@@ -74,11 +74,13 @@ class Overload {
   // news slows nothing where there is CPU to spare. At any sign of a shortage there is no limit, as waits then grow by
   // leaps.
   Duration patience() const { return has(kLagging | kShortage) ? kEndless : patience_; }
-  // Of late, its own or a neighbour's. 0 unless more than f neighbours see a shortage too: faulty routers cannot bring
-  // that about, and the routers that judge this one's links then probably know of it.
-  Duration longest_stall() const { return is_shortage_wide() ? stalls_.at(clock_.now()) : 0s; }
-  // Likewise, and there has just been one that no queue explains. Then delay and loss on a route say little of it.
-  bool is_amid_stalls() const { return is_shortage_wide() && stalled_at_ >= clock_.now() - limits::kStallMemory; }
+  // Of late: its own, or one that more than f neighbours have had, so that a correct router has stalled for as long.
+  // 0 unless more than f neighbours see a shortage: the routers that judge this one's links then probably know of it.
+  Duration longest_stall() const { return is_shortage_wide() ? stalls_.longest.at(clock_.now()) : 0s; }
+  // Or that neighbour's, if it is longer. It may be feigned, so it bears only on the link to it.
+  Duration longest_stall(RouterId neighbor) const;
+  // In such a shortage it has just stalled, or more than f neighbours have. Then delay and loss say little of a route.
+  bool is_amid_stalls() const { return is_shortage_wide() && stalls_.last >= clock_.now() - limits::kStallMemory; }
   // From one poll to the next.
   const UsualSlowness& turns() const { return usual_turns_; }
   // What is read now may have waited in the socket.
@@ -96,6 +98,12 @@ class Overload {
   static constexpr Duration kEndless = 1h;
 
   using Neighbors = std::map<RouterId, Instant>;
+  struct Stalls {
+    Slowness longest;
+    Instant last = Instant::never();
+
+    void add(Instant now, Duration length) { longest.add(now, length), last = now; }
+  };
 
   bool is_shortage_wide() const { return told_at_ >= polled_ - limits::kSlownessHalfLife; }
   void note_standstill();
@@ -114,7 +122,8 @@ class Overload {
   Slowness control_queue_;
   UsualSlowness usual_turns_;
   Slowness answers_;
-  Slowness stalls_;
+  Stalls stalls_;  // that faulty neighbours cannot have feigned
+  std::map<RouterId, Stalls> neighbors_stalls_;
   Duration patience_{};
   double ease_ = limits::kLagInHand;      // it lags while this is under 1,
   double admitted_ = limits::kLagInHand;  // and sheds while this is
@@ -123,7 +132,6 @@ class Overload {
   Neighbors witnesses_;
   Instant witnessed_at_ = Instant::never();
   Instant told_at_ = Instant::never();
-  Instant stalled_at_ = Instant::never();
   Instant saw_stalls_at_ = Instant::never();
   TokenBucket news_{limits::kStormWork, limits::kStormWork};
 };

@@ -314,7 +314,7 @@ std::string_view Session::poll() {
   if (last_given_up_ - giving_up_since_ > limits::kRepairTime)
     return fail_of_losses("it keeps losing datagrams beyond repair");
   liveness_.set_patience(context_.overload.has(kShared) ? context_.overload.patience() : 0s,
-                         context_.overload.longest_stall());
+                         context_.overload.longest_stall(neighbor_));
   if (liveness_.has_expired(now, longest_round_trip())) {
     largest_given_up_ = 0;  // the small ones are lost too
     return "it fell silent";

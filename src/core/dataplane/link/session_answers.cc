@@ -31,6 +31,7 @@ Duration Session::take_as_answer(const wire::Footer& footer, bool is_news) {
 void Session::on_fresh(const wire::Footer& footer, bool is_news) {
   const Duration wait = take_as_answer(footer, is_news);
   if (wait > 0s) context_.overload.on_late_answer(wait);
+  context_.overload.on_stall(neighbor_, wait, context_.self.certificate.max_compromised);
   const bool is_late = wait > limits::kStalledAnswer;
   // One pause makes it say for kLagMemory that it is behind, and a whole host may pause for a moment.
   is_peer_lagging_ = footer.is_lagging;
