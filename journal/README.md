@@ -129,6 +129,8 @@ written, so they name mechanisms and files that are gone.
 | [the-dip.md](the-dip.md) | Why 640 processes that fit at rest ran out of CPU in an attack: one disk, the turn, shedding and the scheduler | Stands. Replaces the weights and last runs of harrowgate-costs.md |
 | [twelve-cores.md](twelve-cores.md) | Why 640 routers collapsed on a third of their cores, and why an accused router was never named | Stands |
 | [collapse.md](collapse.md) | What makes 640 routers collapse: three loops, 21 runs, and five cures to try | The cures are in [doing-less](doing-less.md) |
+| [dated-back.md](dated-back.md) | An accusation that is dated back spoils only the epochs that it adds | Stands |
+| [harrowgate-with-cures.md](harrowgate-with-cures.md) | Harrowgate as 640 processes after the work on speed, in turn with earlier commits | Measurements. The targets are missed |
 | [doing-less.md](doing-less.md) | A late router does less: the cures for the collapse, two more causes, and what each gains | Stands. Seals come back too late |
 | [where-the-time-goes.md](where-the-time-goes.md) | Each phase of the main job at half, 90% and all of 640 routers, its limit, and why the edges are last | Measurements. The aims are missed |
 | [working-memory.md](working-memory.md) | Heap that is touched before the router starts, and mimalloc | Stands |

@@ -48,3 +48,14 @@ Neither that of [paused-answers](bugs/paused-answers.md) nor that of [next-hop-f
 
 The guided search and its heap, most of the steering's changes, the copies of counts, the routes for FRR and NAT, the firewall's sets, the benchmarks, and the move of the folders.
 The page's login and `tally diff` were only skimmed, and the fair queues read only for what a trace finds in them. New tests were not read for their strength. Nothing was run but the tests of lapses and of the two hashes.
+
+## Later changes
+
+Another second reader, who wrote none of these, read them without running them.
+
+| change | finding |
+|---|---|
+| The second staller in `stalls_test.cc` | Needed: the first rig showed just what one liar must not be able to do. Its case is a test of its own, and the limits are the same |
+| [Repeats that are dated back](dated-back.md) | No way found for two routers to seal an epoch differently. The model does not cover it |
+| `test_exposed_next_hops.py` is deleted | With the design that it tested. The test that it had replaced is back as it was |
+| The guided search, dark sites, acquittals, the page's login and `tally diff` | No fault found |
