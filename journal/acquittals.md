@@ -35,6 +35,20 @@ The 9 is lower than chance usually gives, and the release before had 15. A small
 A router becomes a suspect when two of its links fail under the traffic within 20 s. With ten minutes in place of that (`kDetourTime` for `kRunIdle` in `Inquest::poll`), the test of [trickle-behind-resets](bugs/trickle-behind-resets.md) holds on its own seed.
 But the prototype still let the harm last over a minute on 2 seeds of 8, against 3. And `rolling-upgrade` ended with 8 and 7 routers `congested`, at a limit of 8: a router beside two that restart in turn looks just the same. It is not kept.
 
+## A router that resets its link
+
+Copies pass a router whose only harm is to reset its link when the traffic returns. So it gets a starving stream back twice more than it did, and then owes 3,200 copies, which the ingress does not have.
+In the mesh of tests/sim/relapse_test.cc, with a cut 2 s after each return, the stream stays away for these times:
+
+| | seconds |
+|---|---|
+| before | 13, 49, 193 |
+| after | 3, 9, 13, 49, 193 |
+
+That test cut the link once after the stream's return, and demanded the pause of 48 s, so acquittals broke it. It now lets two relapses use up the copies first, and keeps its limits. The stream gets 17% on each of eight draws.
+It gets 93% or more, and the test fails, without any one of these: four times the copies after a relapse, the longer pause after a failed link, and `check_for_relapse`.
+The test of a neighbour's pause runs in both forms, and the longer one fails without `excuse_failures`.
+
 ## What is left
 
 - Trials of doubted queues, of homes and of suspects are two classes. One would do if each doubt knew which customers may stand for its victim.
