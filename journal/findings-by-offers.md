@@ -19,3 +19,18 @@ A session also remembers what the neighbour's inventory listed and this router l
 
 **Not done.** A router that returns still gets all that it lacks from every neighbour. A prototype held its whole inventory back from all but two, and cut those bytes by 70%. But the inventory also hands back drains and lists the map, and a neighbour may take the session for level before it has come.
 The list of records should travel apart from the rest, and wait only while the neighbours' own lists show that something is missing.
+
+## Rival findings
+
+In a dense mesh of 24 with `f` = 5, a test counted 110 copies at ten routers, and allows 100. **Two different findings were flooded:** two routers had convicted the same dropper at once, from different accusations.
+A finding's key holds a hash of its grounds, and each router keeps the one that comes first. So neither side saw that the other had no use for its own, and sent it. And a router asked for the rival, refused it, still did not hold it, and asked the next that had offered it, for two seconds.
+That happens on 3 seeds of 20. The rules that allow it are older than the failure, and the test's seed had become one of those. We did not look for the commit that redrew it, nor whether rivals have become more common.
+
+So a router does not ask for a finding while it holds a rival that stands and counts as early, and only offers its own to a neighbour whose offer of a rival is waiting.
+
+| copies at ten routers | seed 1 | seed 6 | seed 14 | the other 17 seeds, with one finding |
+|---|---|---|---|---|
+| before | 110 | 80 | 145 | 54 to 81 |
+| after | 89 | 68 | 76 | the same, seed by seed |
+
+On no seed does the first, the median or the last router convict later. The two rules were not measured apart. A neighbour that sent its rival unasked, or was the first to offer it, may still be sent ours.

@@ -4,6 +4,11 @@
 //
 // Feeds alone are slow, as few of them lead away from the author. So a finding of middling size also goes on other
 // links, drawn by lot: of the many neighbours that learn of it together, nearly always one sends it unasked.
+//
+// Two routers may prove the same thing at once from different accusations. Each router keeps the finding that comes
+// first and refuses its rival, so a rival is only offered to one that has offered its own, and is not asked for.
+#include <algorithm>
+
 #include "control/sync/ledger_sync.h"
 
 namespace tallymesh::verdict {
@@ -12,9 +17,29 @@ namespace {
 constexpr size_t kMostOffersKept = 64;     // of one neighbour. Any more are asked for at once
 constexpr size_t kAccusationsPerLink = 2;  // of a finding, on average, where it goes by lot
 
+// Of a map by key, the entries of other findings that blame the same keys of the same routers from no later an epoch.
+auto rivals_among(const auto& by_key, const std::string& key, Epoch epoch) {
+  std::vector<decltype(&by_key.begin()->second)> rivals;
+  if (!key.starts_with("finding/")) return rivals;
+  const std::string blamed = key.substr(0, key.rfind('/') + 1);  // the rest is a hash of the grounds
+  for (auto one = by_key.lower_bound(blamed); one != by_key.end() && one->first.starts_with(blamed); ++one) {
+    const bool blames_more = one->first.find('/', blamed.size()) != std::string::npos;
+    if (!blames_more && one->first != key && one->second.epoch <= epoch) rivals.push_back(&one->second);
+  }
+  return rivals;
+}
+
+// A write that is under way may be a pardon that voids the rival. After a later one, blame is offered again.
+bool has_standing_rival(const Ledger& ledger, const std::string& key, Epoch epoch) {
+  const auto stands = [&](const Record* rival) { return !ledger.excluded().voids(*rival); };
+  return ledger.is_stored(ledger.last_ticket()) &&
+         std::ranges::any_of(rivals_among(ledger.records(), key, epoch), stands);
+}
+
 }  // namespace
 
 LedgerSync::Form LedgerSync::form_for(RouterId neighbor, const Record& record) const {
+  if (!rivals_among(peers_.at(neighbor).offers, record.key, record.epoch).empty()) return Form::kOffer;
   const size_t accusations = record.grounds->size();
   if (accusations <= kAccusationsPerLink || links_.feeds().is_fed(neighbor)) return Form::kAbridged;
   return !record.is_large() && links_.random().below(accusations) < kAccusationsPerLink ? Form::kAbridged
@@ -38,6 +63,7 @@ void LedgerSync::owe_what_was_offered(RouterId neighbor) {
 
 void LedgerSync::on_offer(RouterId from, const std::string& key, Offer offer) {
   if (key.size() > kLongestKey) return counters_.count(Reject::kMalformed);
+  if (has_standing_rival(ledger_, key, offer.epoch)) return counters_.count(Reject::kRepeated);
   std::map<std::string, Offer>& offers = peers_[from].offers;
   const bool is_first = asked_.try_emplace(key, clock_.now()).second;
   is_first || offers.size() >= kMostOffersKept ? request(from, key) : void(offers.insert_or_assign(key, offer));
