@@ -37,17 +37,18 @@ But the prototype still let the harm last over a minute on 2 seeds of 8, against
 
 ## A router that resets its link
 
-Copies pass a router whose only harm is to reset its link when the traffic returns. So it gets a starving stream back twice more than it did, and then owes 3,200 copies, which the ingress does not have.
+Copies pass a router whose only harm is to reset its link when the traffic returns. So at first it got a starving stream back twice more than before.
 In the mesh of tests/sim/relapse_test.cc, with a cut 2 s after each return, the stream stays away for these times:
 
 | | seconds |
 |---|---|
 | before | 13, 49, 193 |
-| after | 3, 9, 13, 49, 193 |
+| with acquittals for any suspect | 3, 9, 13, 49, 193 |
 
-That test cut the link once after the stream's return, and demanded the pause of 48 s, so acquittals broke it. It now lets two relapses use up the copies first, and keeps its limits. The stream gets 17% on each of eight draws.
-It gets 93% or more, and the test fails, without any one of these: four times the copies after a relapse, the longer pause after a failed link, and `check_for_relapse`.
-The test of a neighbour's pause runs in both forms, and the longer one fails without `excuse_failures`.
+That test failed, and was first rewritten to let two relapses use up the copies. A second reader refused that: the test was right, and a protection was lost.
+So copies acquit no router that is suspected for its links' failures, and the test is back as it was.
+
+**A cost.** The starving scenario `fuzz-53` failed on 19 of 36 seeds before this release's work on speed, on 32 with acquittals for any suspect, and on 25 with none. That is within its record. The rest of the rise is not traced.
 
 ## What is left
 

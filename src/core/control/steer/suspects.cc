@@ -49,6 +49,7 @@ void Suspects::add(const audit::Incident& incident) {
     suspect.grounds = Grounds::kIncident;
     if (is_near) acquitted_.erase({route.back(), router});
     if (is_near) suspect.raise(incident);
+    suspect.has_reset_link |= is_near && incident.is_link_failure;
     if (is_near) suspect.last_found = std::max(suspect.last_found, incident.found);
     if (suspect.level > 0) suspect.begin_pause(incident);
     suspect.last_harm = std::max(suspect.last_harm, incident.when);

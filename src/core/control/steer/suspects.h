@@ -33,6 +33,10 @@ class Suspects {
   // segment.
   void acquit(Instant now, RouterId egress, RouterId router);
   bool is_acquitted(RouterId egress, RouterId router) const { return acquitted_.contains({egress, router}); }
+  // Copies say nothing of such a suspect: it can wait for the traffic to return before it resets the link again.
+  bool has_reset_link(RouterId egress, RouterId router) const {
+    return holds(egress, router) && by_egress_.at(egress).suspects.at(router).has_reset_link;
+  }
   // Of every level. The egress stands for our link to it.
   std::set<RouterId> of(RouterId egress) const;
   // What is known, by route, the latest first. And the way to know it again after a restart, which forgets the pauses.
@@ -78,6 +82,7 @@ class Suspects {
     Instant paused_until = Instant::never();
     Route route;  // of the last harm
     Grounds grounds = Grounds::kIncident;
+    bool has_reset_link = false;
 
     Trouble trouble() const { return {route, last_harm}; }
     // Until then, more harm is more of the same trouble.

@@ -45,7 +45,8 @@ std::set<RouterId> Steering::unacquitted(RouterId egress) {
 
 // A queue that is only doubted has trials of its own.
 bool Steering::may_try(RouterId egress, RouterId router) const {
-  return !acquittals_.must_wait(egress, router) && !suspects_.is_only_doubted(egress, router);
+  return !acquittals_.must_wait(egress, router) && !suspects_.is_only_doubted(egress, router) &&
+         !suspects_.has_reset_link(egress, router);
 }
 
 // Suspects are only costly, but for those that may not be tried, and those that the traffic is to leave.
