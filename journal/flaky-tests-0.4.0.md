@@ -48,3 +48,8 @@ With routers paused for up to 0.9 s during the fault, it failed in 5 runs of 72.
 
 With pauses of up to 0.18 s the last packet was lost in 1 run of 128: the link fell silent just as the stream ended. A link that has a pace can drop it too.
 The test could send until a packet arrives. But that wait is how it found [pace-outlasts-a-fault](bugs/pace-outlasts-a-fault.md), so it stays.
+
+## The dissector
+
+`test_every_datagram_between_routers_is_read_to_its_end` failed once, on one datagram, and not in 40 further captures. That capture was lost, so the cause is inferred.
+The dissector looks within a datagram for the header of a next one, as offloads join them. In nine captures, 956 places passed for a first piece but for the type's byte. It now checks the count of pieces and the footer before the cut, which none of those meets.

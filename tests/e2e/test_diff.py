@@ -63,8 +63,10 @@ def test_each_step_of_a_roll_out_shows_until_the_last_router_has_reloaded(mesh: 
     answer = diff(mesh.folder)
     assert (answer["exit"], answer["equal"]) == (0, mesh.names)
     edit(mesh, lambda description: description["links"][0].update(cost=90))
+    files = {path: path.read_bytes() for path in mesh.keys.rglob("*") if path.is_file()}
     answer = diff(mesh.folder)
     assert (answer["exit"], answer["differs"], answer["unwritten"]) == (1, ["a", "b"], ["a", "b"])
+    assert files == {path: path.read_bytes() for path in mesh.keys.rglob("*") if path.is_file()}
     keygen(mesh)
     roll_out(mesh, "a")
     copy_out(mesh, "b")  # but it does not run them yet

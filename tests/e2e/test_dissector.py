@@ -177,6 +177,12 @@ def sealed(kind, content):
     return b"\x92\x07\0" + bytes(6) + content + struct.pack("<B6xH12x", kind, 7)
 
 
+def test_zeros_after_what_looks_like_a_pieces_header_do_not_cut_a_datagram_in_two() -> None:
+    packet = bytes.fromhex("82 0100 0200") + bytes(60) + b"\x93\x07\0" + bytes(60)
+    datagram = as_capture([sealed(1, struct.pack("<H", len(packet)) + packet)])
+    assert dissect(datagram, "!tallymesh.malformed", "tallymesh.sender") == [[["7"]]]
+
+
 # The bytes of this test and the next are those of tests/core/short_forms_test.cc.
 def test_a_short_report_shows_its_route_and_notes():
     frame = bytes.fromhex("00 13 04 80 25  09000000 05 14 01 03 04 00000000" + 8 * "00")

@@ -269,4 +269,5 @@ def commands(*words: str) -> list[str]:
 
 def test_every_command_that_takes_the_folder_is_among_the_cases():
     tried = [lines[-1] for lines in CASES.values()]
-    assert [one for one in commands() if not any(line.startswith(one + " ") for line in tried)] == ["key show"]
+    only_read = ["diff", "key show"]
+    assert [one for one in commands() if not any(line.startswith(one + " ") for line in tried)] == only_read

@@ -565,7 +565,10 @@ local function may_follow(tvb, at)
     if next_index < tvb(7, 1):uint() then return tvb:raw(at, 8) == tvb:raw(0, 8) and index == next_index end
     return kind == SEALED and counter(at) < 2 ^ 40 and 2 * at >= tvb:len()
   end
-  if kind == PIECE then return index == 0 and tvb(at + 7, 1):uint() < 64 and footer_size(tvb(0, at):tvb()) < 256 end
+  if kind == PIECE then -- a packet's zeros must not pass for a first piece, so both neighbours of the cut are checked
+    local pieces, footer = tvb(at + 7, 1):uint(), footer_size(tvb(0, at):tvb())
+    return index == 0 and pieces > 0 and pieces < 64 and footer >= LEAST_FOOTER and footer < 256
+  end
   return kind == SEALED and counter(at) > counter(0) and counter(at) - counter(0) <= MOST_SKIPPED
 end
 
