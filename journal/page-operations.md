@@ -39,10 +39,25 @@ The stand-ins replay a simulated Harrowgate and cannot sign, so each of their vi
 The 17,700 rates are what the view has gained in size. Of 640 routers a view is made at most every 1.9 s, however many browsers ask, and never while none does.
 One question is new, for the signed orders. It is put only if 2`f` routers or fewer answer.
 
+## What a tester made it say
+
+[A tester](testers-of-speed.md#the-page-by-a-second-tester) made the page say false things. `tests/e2e/test_page_hearsay.py` has a test for each mend.
+
+| the page said | the mend |
+|---|---|
+| A router that answers is down, by its neighbours' events alone | Of such a router they can tell only of the time before its start, and until its own first link came up. The row names them |
+| A router that answers and has no link is down | It is `cut off`, if the map says so. It then counts among the parts with no way between them |
+| A full link to a name that a liar made up | Loads and full links are filtered by the map |
+| An undone order, held by a liar beside one correct router | An order that `f` or fewer hold says whose word it is, and that it may have been undone. Leaving it out would show no order to one who asks a single router |
+| Drains that the other end denies | The row names the one end that tells of it. Five ended rows are kept of each drain, and repeats are listed last |
+
 ## What is left
 
-- A liar that is the only router asked can show an order that the operator has undone, until the time that was signed runs out. It also draws the map, with its drains.
+- A neighbour can still date a router's outage back, to before that router's start: no event of the router goes back so far. The row then names that neighbour.
+- A link that one end calls down is drawn so, and only the list says whose word that is.
+- `tally explain` does not filter full links by the map, so its "Cost" can have a name that a liar made up.
+- Liars that are half of the routers asked can show an order that the operator has undone, as their word, until the time that was signed runs out. A lone one also draws the map, with its drains.
 - Accused segments may close the last way while the map is still joined. The page then has only the loss.
 - The last known state ends with `tally web`. If routers stop one by one, it is that of the last to answer.
 - A report draws no drain on its map, and has its evidence beside it, not as a download.
-- Nobody who wrote none of this has tried to break it.
+- No tester has tried the mends above.

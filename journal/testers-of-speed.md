@@ -58,18 +58,18 @@ More than 30 routers, high rates, a loss of power, a processor without AVX-512, 
 A tester who wrote none of it read [the page's new parts](page-operations.md), and tried them at d238a735 in a browser: seven plain routers, `f` = 2, and sockets that lie. Each case ran once.
 No liar got a verdict shown against another router. But the page said these false things.
 
-| who | what was done | the page said | at dcf500b4 |
-|---|---|---|---|
-| one liar, all heard | y reports one `link_down` for the only link of e | "down e", though e answers, and without "by the word of y" | e was drawn as down |
-| two liars, all heard | the same for both links of d | "down d" | d was drawn as down |
-| one liar, all heard | a dates a `link_down` three days back, and its `link_up` at the mesh's start | each of its four neighbours "was down" for 3 days | no such list |
-| nobody | y is killed, which cuts e off | "down e", though e answers, and never "no way to e". As routers stop one by one, the last to answer are all `down` | e was drawn as down |
-| one liar, all heard | a makes up a full link to "c, a traitor" | "Full, with what each is offered: a to c, a traitor (500%)" | not shown |
-| one liar and one correct router heard | a shows a signed order that the operator has undone | "avoided c", held by 1 of 2, with no warning | no orders shown |
-| one liar, all heard | a says that its links are drained, but not at its end | four drained links, with no end named, though the other ends deny it | not run |
+| who | what was done | the page said | at dcf500b4 | mended: it says |
+|---|---|---|---|---|
+| one liar, all heard | y reports one `link_down` for the only link of e | "down e", though e answers, and without "by the word of y" | e was drawn as down | "down e – y", by the word of y |
+| two liars, all heard | the same for both links of d | "down d" | d was drawn as down | each link, by the word of its liar |
+| one liar, all heard | a dates a `link_down` three days back, and its `link_up` at the mesh's start | each of its four neighbours "was down" for 3 days | no such list | still so, but "by the word of a", and only until the router's own first link came up |
+| nobody | y is killed, which cuts e off | "down e", though e answers, and never "no way to e". As routers stop one by one, the last to answer are all `down` | e was drawn as down | "cut off e" and "no way to e" |
+| one liar, all heard | a makes up a full link to "c, a traitor" | "Full, with what each is offered: a to c, a traitor (500%)" | not shown | nothing of that link |
+| one liar and one correct router heard | a shows a signed order that the operator has undone | "avoided c", held by 1 of 2, with no warning | no orders shown | "by the word of a, so it may have been undone" |
+| one liar, all heard | a says that its links are drained, but not at its end | four drained links, with no end named, though the other ends deny it | not run | "by the word of a" |
 
-The first four are in `add_router_outages` and `live_outages`, which do not weigh that the router itself answers. The fifth is in `Crowding::cost_text`, which does not look at the map.
-A liar that flaps its drains also pushes the true ended rows out of the list's twelve within seconds.
+The first four were in `live_outages`, which did not weigh that the router itself answers. The fifth was in `Crowding`, which did not look at the map.
+A liar that flaps its drains also pushed the true ended rows out of the list's twelve within seconds. [The mends](page-operations.md#what-a-tester-made-it-say) came after these trials.
 
 These held:
 

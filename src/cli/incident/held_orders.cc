@@ -88,7 +88,8 @@ std::vector<HeldOrder> take_unproven(std::vector<HeldOrder>& orders, const Mesh&
   for (HeldOrder& one : std::exchange(orders, {})) {
     const auto found = proven.find(key_of(one.order));
     if (found != proven.end()) one.order.set_remaining_s(static_cast<uint32_t>(std::ceil(found->second)));
-    (one.holders.size() > liars || found != proven.end() ? orders : unproven).push_back(std::move(one));
+    one.is_hearsay = one.holders.size() <= liars;
+    (!one.is_hearsay || found != proven.end() ? orders : unproven).push_back(std::move(one));
   }
   return unproven;
 }

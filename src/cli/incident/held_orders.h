@@ -8,6 +8,7 @@ namespace tallymesh::incident {
 struct HeldOrder {
   pb::StandingOrder order;  // with the middle one of its holders' times left
   Names holders;
+  bool is_hearsay = false;  // it was signed, but all who say that it still stands may lie
 };
 
 // Each once, by its routers.

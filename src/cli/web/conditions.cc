@@ -53,7 +53,11 @@ std::vector<Names> parts_of(const pb::Status& map, std::set<std::string> left_ou
 }  // namespace
 
 void add_drains(Json& view, const incident::Accounts& accounts, const pb::Status& map, const Directions& links) {
-  std::map<Names, std::set<std::string>> drains;  // with the ends at which a link says that it is drained
+  struct Drain {
+    std::set<std::string> at;       // the ends that say that they have drained the link
+    std::set<std::string> tellers;  // those that say that it is drained
+  };
+  std::map<Names, Drain> drains;
   std::set<std::string> heard;
   std::set<std::string> self_drained;
   for (const Account& account : accounts.heard) {
@@ -61,16 +65,19 @@ void add_drains(Json& view, const incident::Accounts& accounts, const pb::Status
     if (account.status->drained()) self_drained.insert(account.name);
     for (const pb::Neighbor& link : account.status->neighbors()) {
       if (!link.drained() || !links.contains({account.name, link.name()})) continue;
-      auto& ends = drains[{std::min(account.name, link.name()), std::max(account.name, link.name())}];
-      if (link.drained_here()) ends.insert(account.name);
+      Drain& drain = drains[{std::min(account.name, link.name()), std::max(account.name, link.name())}];
+      drain.tellers.insert(account.name);
+      if (link.drained_here()) drain.at.insert(account.name);
     }
   }
   for (const pb::KnownRouter& router : map.routers()) {
     if (heard.contains(router.name()) ? self_drained.contains(router.name()) : router.drained())
       drains[{router.name()}] = {};
   }
-  for (const auto& [routers, ends] : drains)
-    view["conditions"].push_back({{"state", "drained"}, {"routers", routers}, {"by", ends}});
+  for (const auto& [routers, drain] : drains) {
+    view["conditions"].push_back({{"state", "drained"}, {"routers", routers}, {"by", drain.at}});
+    if (drain.tellers.size() == 1) view["conditions"].back()["word_of"] = drain.tellers;
+  }
 }
 
 void add_orders(Json& view, const incident::Mesh& mesh, const incident::Accounts& accounts) {
@@ -78,13 +85,14 @@ void add_orders(Json& view, const incident::Mesh& mesh, const incident::Accounts
   std::set<std::string> claimants;
   for (const incident::HeldOrder& one : incident::take_unproven(orders, mesh, accounts))
     claimants.insert(one.holders.begin(), one.holders.end());
-  for (const auto& [order, holders] : orders) {
+  for (const auto& [order, holders, is_hearsay] : orders) {
     view["conditions"].push_back({{"state", order.kind() == "avoid" ? "avoided" : "cleared"},
                                   {"routers", names_of(order.routers())},
                                   {"issued_at", order.issued_at()},
                                   {"remaining_s", order.remaining_s()},
                                   {"reason", order.reason()},
                                   {"holders", holders.size()}});
+    if (is_hearsay) view["conditions"].back()["word_of"] = holders;
   }
   if (claimants.empty()) return;
   view["notices"].push_back(

@@ -4,6 +4,7 @@ namespace tallymesh::web {
 namespace {
 
 constexpr size_t kMostEndedConditions = 200;
+constexpr ptrdiff_t kMostEndedAlike = 5;  // so that a router that flaps its drains pushes out no other's
 
 }  // namespace
 
@@ -21,7 +22,11 @@ void History::follow(const Json& conditions, double now, bool ends_the_rest) {
   if (!ends_the_rest) return lasting_.merge(before);
   for (auto& [key, condition] : before) {
     condition["until"] = condition.at("seen");  // no browser may have asked for hours since
-    ended_.push_back(std::move(condition));
+    const Json& latest = ended_.emplace_back(std::move(condition));
+    const auto is_alike = [&](const Json& one) {
+      return one.at("state") == latest.at("state") && one.at("routers") == latest.at("routers");
+    };
+    if (std::ranges::count_if(ended_, is_alike) > kMostEndedAlike) ended_.erase(std::ranges::find_if(ended_, is_alike));
   }
   while (ended_.size() > kMostEndedConditions) ended_.pop_front();
 }

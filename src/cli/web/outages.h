@@ -14,6 +14,8 @@ struct Outage {
   incident::Names routers;  // one, or a link's two
   double from = 0;
   double until = kLasts;
+  incident::Names by;       // of a router: the neighbours on whose word it rests. None if it is the map's
+  bool is_cut_off = false;  // the router answers, and so is not down
 };
 
 // Whether its wire works, whatever its verdict.
@@ -22,7 +24,8 @@ bool may_carry(const pb::KnownLink& link);
 // By the events of those heard. Routers are stopped one by one after a run, and their neighbours notice: hence `end`.
 std::vector<Outage> link_outages(const incident::Accounts& accounts, double end);
 
-// Those; the links that are down by the map; and the routers that have, or had, no link that works.
+// Those; the links that are down by the map; and the routers that have, or had, no link that works. One that answers
+// can have been down only before its start, and is cut off only if the map says so.
 std::vector<Outage> live_outages(const incident::Accounts& accounts, const pb::Status& map, double now);
 
 }  // namespace tallymesh::web

@@ -8,14 +8,15 @@
 //                                   and incident, which tells apart those with one id. Live, also evidence: the name of
 //                                   the file at evidence?id=ID, if there is one
 //   more_verdicts, more_in_force    how many that list lacks
-//   troubles                        spells of {state: "down", "full" or a verdict that the list lacks, routers}
+//   troubles                        spells of {state: "down", "cut off", "full" or a verdict that the list lacks,
+//                                   routers}. A router's has `word_of`, the neighbours that tell of it
 //   loads                           [from, to, percent of the link's capacity], unless that is 0
 //   rates                           [from, to, bits a second], of links without a capacity: see rates.h
 //   conditions                      live only: spells of {state, routers, seen}. "drained" has `by`, the ends that say
-//   they
-//                                   have drained a link; "avoided" and "cleared" have issued_at, remaining_s, reason
-//                                   and holders; "stranded" routers have no way to the largest part of the mesh; and
-//                                   while "unheard" no router answers
+//                                   they have drained a link; `word_of` is its tellers, if all of them may lie;
+//                                   "avoided" and "cleared" have issued_at, remaining_s, reason and holders; "stranded"
+//                                   routers have no way to the largest part of the mesh; and while "unheard" no router
+//                                   answers
 //   last_known                      live only, while no router answers: the last view for which one did, or null
 //   cost                            live only: what customers lose now, in the words of `tally explain`
 //   moves                           {from, routers, new_route}

@@ -53,7 +53,7 @@ function findingOf(view) {
   const excludesNothing = !kinds.some(([, verdicts]) => excludes(verdicts[0]));
   if (excludesNothing && view.may_be_behind) return ['down', BEHIND];
   if (excludesNothing && view.split) return ['down', 'The mesh is split'];
-  const hasOutage = view.mode === 'live' && view.spells.some(spell => spell.state === 'down' && inForce(spell));
+  const hasOutage = view.mode === 'live' && view.spells.some(spell => isOutage(spell) && inForce(spell));
   if (kinds.length === 0) return [hasOutage || view.silent.length || view.out_of_reach || view.caveats?.length ? 'down' : 'well', 'Nothing is excluded'];
   const phrase = ([kind, verdicts], rank) => {
     const are = verdicts.length === 1 ? 'is' : 'are';

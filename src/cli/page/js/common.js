@@ -2,7 +2,7 @@
 const {html, render, useState, useMemo, useEffect, useLayoutEffect, useRef} = htmPreact;
 
 // Mildest first.
-const STATES = ['drained', 'avoided', 'full', 'congested', 'down', 'unstable', 'lossy', 'accused', 'convicted'];
+const STATES = ['drained', 'avoided', 'full', 'congested', 'cut off', 'down', 'unstable', 'lossy', 'accused', 'convicted'];
 const severity = state => STATES.indexOf(state);
 
 const ANY_ROUTER = '*';  // inside a segment that stands for several

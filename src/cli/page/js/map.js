@@ -76,7 +76,7 @@ function Glyph({state, isSite, small}) {
   if (state === 'accused') return shape(d3.symbolTriangle, 130);
   if (state === 'lossy') return shape(d3.symbolDiamond, 130);
   if (state === 'unstable') return shape(d3.symbolWye, 130);
-  if (state === 'down' || state === 'congested') return shape(d3.symbolCircle, 120);
+  if (['down', 'cut off', 'congested'].includes(state)) return shape(d3.symbolCircle, 120);
   if (state === 'drained' || state === 'avoided')
     return html`${shape(d3.symbolSquare, 150)}<path class="sign ${state}" d=${state === 'drained' ? 'M-2-3v6M2-3v6' : 'M-3 0h6'} />`;
   return html`<circle class="symbol ${isSite ? 'site' : ''}" r=${isSite ? 5.5 : small ? 3.2 : 5} />`;
