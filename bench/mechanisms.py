@@ -18,7 +18,7 @@ MECHANISMS = [
     ("packet", "queues", r"Queue|FairLines|Waiting|Codel|_List_node|Floors|GuaranteedRates"),
     ("datagram", "links: sessions, receipts, repair", r"link::|Daemon|Neighbors|for_each_frame"),
     ("packet", "the packet log", r"PacketLog"),
-    ("packet", "counting for segments", r"Census|Keyring|keep_print|Sample|Slate|SegmentCounters|CachedCounter|CounterCache"),
+    ("packet", "counting for segments", r"Census|Keyring|keep_print|Sample|Slate|SegmentCounters|CachedCounter"),
     ("segment", "summaries and accounts", r"Exchange|Account|Admissions|Auditor|Summar|Segment|Overflows"),
     ("record", "traces and verdicts", r"audit::|verdict::"),
     ("route", "tallies and reports", r"Tallies|SentRuns|ReceivedRuns|Report|LossNotes|Ranges|tally::|count::"),
