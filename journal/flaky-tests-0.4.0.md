@@ -53,3 +53,8 @@ The test could send until a packet arrives. But that wait is how it found [pace-
 
 `test_every_datagram_between_routers_is_read_to_its_end` failed once, on one datagram, and not in 40 further captures. That capture was lost, so the cause is inferred.
 The dissector looks within a datagram for the header of a next one, as offloads join them. In nine captures, 956 places passed for a first piece but for the type's byte. It now checks the count of pieces and the footer before the cut, which none of those meets.
+
+## An answer just after all routers restart
+
+`test_a_restart_neither_redates_a_conviction_nor_loses_the_convicts_name` failed once in CI. It asked as soon as one router ran, when only three had joined, and demanded status 0. The answer was right, and so was its status of 3, as four must stand behind a 0.
+The test still checks that first answer's date and name, and those of each later one until the status is 0.

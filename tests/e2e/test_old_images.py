@@ -45,5 +45,13 @@ def test_a_restart_neither_redates_a_conviction_nor_loses_the_convicts_name(mesh
     for name in "abcdey":
         mesh.start(name)
     wait_until(lambda: mesh.status("d")["state"] == "running")
-    [story] = json.loads(tally("explain", "x", "--json", *mesh.sockets("d")).stdout)["verdicts"]
-    assert story["from"] <= epoch
+
+    def is_complete():
+        """d may run before most of the mesh has joined it. Every answer must have the date, whatever its status."""
+        said = tally("explain", "x", "--json", *mesh.sockets("d"), check=False)
+        assert said.returncode in (0, 3), said.stdout + said.stderr
+        [story] = json.loads(said.stdout)["verdicts"]
+        assert story["from"] <= epoch
+        return said.returncode == 0
+
+    wait_until(is_complete)
