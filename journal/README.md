@@ -182,6 +182,7 @@ written, so they name mechanisms and files that are gone.
 | [last-check-0.3.0-speed.md](last-check-0.3.0-speed.md) | 640 processes and one router's transit, before and after the fixes of 0.3.0 | Measurements. The 640 are slower, and the cause is not known |
 | [last-check-0.3.0-promises.md](last-check-0.3.0-promises.md) | The promises, checked from outside after the last fixes of 0.3.0 | A record of 529ba299 |
 | [manual.md](manual.md) | One page of 118 KB becomes a design, a protocol and a policy | Stands |
+| [the-boundary.md](the-boundary.md) | Taking the control plane out of the data plane's reach, and the rules that replace the one thread | Begun, as a patch |
 | [the-move.md](the-move.md) | Folders for two planes, and the field's words in the code | Stands. The boundary is not built |
 | [incident-drill.md](incident-drill.md) | A newcomer's drill | A record of the first version |
 
