@@ -59,3 +59,7 @@ Another second reader, who wrote none of these, read them without running them.
 | [Repeats that are dated back](dated-back.md) | No way found for two routers to seal an epoch differently. The model does not cover it |
 | `test_exposed_next_hops.py` is deleted | With the design that it tested. The test that it had replaced is back as it was |
 | The guided search, dark sites, acquittals, the page's login and `tally diff` | No fault found |
+| `test_old_images.py` waits for status 0 | This and the rows below are by a further second reader, who also wrote none of it and ran nothing. The test was wrong: a router may run before most have joined it, and `docs/answers.md` then demands status 3. The new one checks name and date on the same first answer and on each later one, and still demands a 0, though within 60 s |
+| `test_folder_commits.py`, `test_diff.py` and the dissector | As strict. `diff` is excused as only reading, and a new assertion shows that it leaves the folder's files alone. The dissector's test only gains a case. The cause of its one failure is still inferred |
+| Copies acquit no router that resets its links | `relapse_test.cc` is byte for byte as at 0640c184. The rule is sound: it only withholds trials, harm ends one that is under way, and an excused failure takes the mark back. A restart forgets the mark, as it does the pauses |
+| [Rival findings](findings-by-offers.md#rival-findings) | No new way found to lack a conviction for good, or to seal differently. What is not asked for would have been refused, and an earlier date is still fetched. Blame is offered again within 2 s of a pardon or a new `f`, and a new session sends it whole. But a rival that is not fetched is not shelved either, so more rests on that second offer. The change brought no test of a rival round a pardon or a higher `f` |
