@@ -1,6 +1,6 @@
 # Harrowgate with the cures of 0.4.0
 
-Whole runs as 640 processes, at c7c2b611 with a fresh compiler profile, in turn with earlier commits. The machine had 32 virtual cores of an AMD EPYC (family 25, model 1), and ran nothing else.
+Whole runs as 640 processes, at c7c2b611 with a fresh compiler profile, or just after it, in turn with earlier commits. The machine had 32 virtual cores of an AMD EPYC (family 25, model 1), and ran nothing else.
 Each was `tally lab run examples/scenarios/harrowgate.yaml --seed SEED`, judged by a copy of `scripts/check-run` that dates a seal by when it was made, and not 17 s earlier. The seeds were chosen beforehand, and these are all the runs that were made.
 
 *Steal* is the CPU that the host took during the whole command. *At rest* is seconds 4 to 14. Bold figures miss the scenario's limits.
@@ -39,3 +39,49 @@ No promise broke here either. **Bypass and exclusion take under half of the firs
 
 **More is lost outside the queues than by the first version, in every pair,** and control takes 1.6 times the share. The worst stream lost 4.0 to 5.1% in the last 15 s, against 0.2 to 2.5%.
 The host took more from c7c2b611 in every pair, and over its six runs that loss rises with the steal. But the quietest run of each commit lost 1.2% against 1.0%, and forwarded as much. So on the whole run it carries no more than the first version.
+
+## In turn with 6ca0de75, the last release
+
+The new side is b9e774cb here. It has later fixes in the core, also to shedding, and the compiler profile of c7c2b611.
+
+| seed | commit | steal, s | bypassed, s | excluded, s | named, s | outage, s | lost, % | outside the queues | control, % | packets/s | ns a packet and hop | at rest |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| 73101 | 6ca0de75 | 2 | 0.59 | 1.19 | 2.57 | **2** | **10.6** | 8.0 | 0.488 | **17,481** | 2,700 | 2,243 |
+| 73101 | b9e774cb | 188 | **2.48** | **4.69** | **6.67** | **5** | **22.2** | 19.7 | **0.578** | **14,771** | 2,908 | 2,311 |
+| 73102 | 6ca0de75 | 28 | 1.15 | 1.81 | **5.25** | **2** | **15.3** | 13.4 | 0.499 | **16,178** | 2,887 | 2,504 |
+| 73102 | b9e774cb | 23 | 0.51 | 0.97 | 3.03 | 1 | 7.9 | 6.1 | 0.488 | **17,891** | 2,544 | 2,101 |
+| 73103 | 6ca0de75 | 5 | 1.10 | **2.02** | 2.87 | 1 | **8.4** | 6.3 | 0.446 | **17,807** | 2,632 | 2,194 |
+| 73103 | b9e774cb | 98 | 0.40 | 1.37 | 2.59 | 1 | 6.9 | 5.1 | 0.476 | **18,065** | 2,408 | 1,956 |
+
+**The first run of b9e774cb is the worst of all.** The host took 4.2 cores from it at rest, and 3.4 in the attacks. It did not collapse, but its worst stream still lost 13% in the last 15 s.
+
+`site-lost` ran once on each side. Its limits are 3, 3 and 10 s, 2 s of outage, 1% of control and 18,000 packets/s.
+
+| seed | commit | steal, s | bypassed, s | excluded, s | named, s | outage, s | lost, % | outside the queues | control, % | packets/s | ns a packet and hop | at rest |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| 73101 | 6ca0de75 | 13 | 0.34 | 2.45 | 3.58 | **3** | 19.9 | 15.0 | 0.767 | **15,058** | 3,096 | 2,328 |
+| 73101 | b9e774cb | 112 | 0.91 | 2.10 | 4.48 | **4** | 21.4 | 16.1 | 0.924 | **14,810** | 2,952 | 2,091 |
+
+It shows no gain, though the host took 2 cores from b9e774cb until the attacks were over. No promise broke in these eight runs.
+
+## Against the targets
+
+Harrowgate ran nine times with the cures. The ninth is the one with 188 s of steal.
+
+| | must | aim | eight runs | the ninth | is the must met? |
+|---|---|---|---|---|---|
+| bypassed, s | no later than before | 0.3 | 0.31 to 0.66 | 2.48 | in three pairs of three with bb59a2c, and two with 6ca0de75 |
+| excluded, s | half of bb59a2c's | 0.35 | 0.61 to 1.62 | 4.69 | in all three pairs: 0.34, 0.46 and 0.25 of it |
+| named, s | half of bb59a2c's | 1.3 | 1.81 to 3.03 | 6.67 | **in one pair** |
+| lost outside the queues | 1% | 0 | 1.2 to 9.8% | 19.7% | **in no run** |
+| packets/s a router | 19,000 | 19,500 | 17,101 to 19,147 | 14,771 | **in one run** |
+| CPU for a packet and hop at rest, against 6ca0de75 | 0.75 | 0.55 | 0.84 and 0.89 | 1.03 | **in no pair** |
+
+The halved exclusion is not safe: those pairs had three of the four quickest runs, and two slow ones of bb59a2c. The median of all nine is 1.03 s, and half of the 1.3 to 1.8 s that bb59a2c took on another day would be less.
+Against dcf500b4, a hop at rest takes 0.84, 0.80 and 0.77.
+
+## What is left
+
+- **The saving at rest does not last.** After the attacks a hop takes 2,350 to 2,800 ns, against 1,900 to 2,300 before them, and the mesh uses 28 to 30 cores to the end. The first version goes from 2,260 to only 2,430 in its quietest run. We did not profile this.
+- **Outages come with a starved ingress.** In most of the seconds that we looked at, the victim's ingress forwarded far less than at rest, down to a twentieth. In a few it forwarded as much, and its queues dropped packets.
+- **The steal is uneven.** It was higher on the new side in six of the last seven pairs, and in none of the first three. A machine that idles more may be charged more of it, but we did not test that.

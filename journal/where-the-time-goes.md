@@ -1,7 +1,7 @@
 # Where the time goes
 
 `bench/phases.py` plays Harrowgate as 640 processes for 28 or 30 s. Each router writes its running totals after every turn: CPU, time in the run queue, packets shed, checks, searches and writes.
-All runs here were on 32 virtual cores of an EPYC of family 25, with a compiler profile that was out of date. They end early, so the scenario's checks were not judged.
+All runs here were on 32 virtual cores of an EPYC of family 25, and all but [one](#with-all-the-cures) with a compiler profile that was out of date. They end early, so the scenario's checks were not judged.
 
 **The aims are missed.** Exclusion should take 0.7 s and naming 2 s, with 1% shed. They take 0.8 to 1.5 s and 2.0 to 3.0 s, and 8 to 15% is shed during the attacks.
 
@@ -99,6 +99,30 @@ In turn, with the worst of the four attacks. "After" also has the cheaper hashes
 It missed three: 15% was lost, 16,536 packets/s were forwarded, and control took 0.53%. We did not read how much of that loss was in queues, nor what the host took.
 
 Five other runs, of states in between, met a host that took 0.7 to 2.1 cores. They excluded in 1.2 to 2.3 s, named in 2.4 to 4.5 s, and shed 12 to 33%.
+
+## With all the cures
+
+One run at b9e774cb, with the compiler profile of c7c2b611, on seed 73101. The host took 0.6 cores. [Whole runs](harrowgate-with-cures.md) are on a page of their own.
+
+| phase | the first of two that collude | the second | alters | drops, and does not lie | misroutes | the limit |
+|---|---|---|---|---|---|---|
+| noticed, and traced | 0.16 | 0.16 | 0.20 | 0.09 | 0.45 | 0.16 |
+| a verdict is on one disk | 0.25 | 2.72 | 0.36 | 0.17 | 0.53 | 0.20 |
+| excluded | 0.36, 0.54, 0.94 | 2.86, 2.95, 3.70 | 0.48, 0.59, 0.79 | 0.29, 0.40, 0.58 | 0.67, 0.84, **1.42** | **0.30** |
+| bypassed | 0.33 | 0.33 | 0.49 | 0.20 | 0.54 | 0.24 |
+| a conviction is on one disk | 1.71 | 9.55 | 1.32 | 0.17 | 1.08 | 0.80 |
+| named | 1.89, 2.00, **2.64** | 9.71, 9.86, 10.43 | 1.53, 1.67, 1.94 | 0.29, 0.40, 0.58 | 1.28, 1.39, 1.56 | **0.90** |
+
+The scenario's times count only the first of the pair.
+
+| share of a router's time | computes | sends and receives | waits for a core | cores, in all | of them, the disk's and the log's threads | shed | not offered | ns a packet and hop |
+|---|---|---|---|---|---|---|---|---|
+| at rest | 2.8% | 1.1% | 3.8% | 25.4 | 0.5 | 0 | 0.1% | 1,995 |
+| in the attacks | 2.9% | 1.2% | 28% | 28.5 | 2.2 | 19% | 7% | 3,033 |
+| in a flood, until 90% obey | 2.6% | 1.4% | 54% | 30.4 | 5.1 | 21% | 16% | 4,243 |
+
+**The rest is cheaper, and the floods are as they were.** In all ten the last router was an edge, which ran for 1 to 4% of the time. In nine it was ready to run for 78% or more.
+Nine routers in ten obey within 0.23 to 0.48 s, and the last within 0.42 to 1.13. The pair's first conviction still comes 1.5 s after its accusation.
 
 ## What lost, or showed nothing
 
