@@ -77,7 +77,7 @@ Harrowgate ran nine times with the cures. The ninth is the one with 188 s of ste
 | packets/s a router | 19,000 | 19,500 | 17,101 to 19,147 | 14,771 | **in one run** |
 | CPU for a packet and hop at rest, against 6ca0de75 | 0.75 | 0.55 | 0.84 and 0.89 | 1.03 | **in no pair** |
 
-The halved exclusion is not safe: those pairs had three of the four quickest runs, and two slow ones of bb59a2c. The median of all nine is 1.03 s, and half of the 1.3 to 1.8 s that bb59a2c took on another day would be less.
+The halved exclusion is not safe: those pairs had the two quickest runs, and two slow ones of bb59a2c. The median of all nine is 1.03 s, and half of the 1.3 to 1.8 s that bb59a2c took on another day would be less.
 Against dcf500b4, a hop at rest takes 0.84, 0.80 and 0.77.
 
 ## What is left
