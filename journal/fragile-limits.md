@@ -49,3 +49,16 @@ In the one failure that was looked into, it gave 949 to 2,075 packets, 2,210 wer
 | 20 of each, side by side | 0 of 40 | 0 of 40 |
 
 The cause was [overflow that nobody counted](bugs/overflow-left-out.md). The test is unchanged.
+
+## After all the work on speed
+
+At b9e774cb both tests hold. But of the two scenarios' first four seeds, one each misses a limit, and none did at dcf500b4: `rolling-upgrade` has 9 routers congested on seed 103, and `calm-after-storm` a settled loss of 3.7% on seed 101.
+The former has 5 and 6 on two other draws of that seed. On each scenario's own seed and 201 to 215:
+
+| seeds of 16 that miss | dcf500b4 | b9e774cb |
+|---|---|---|
+| `rolling-upgrade`, over 8 congested | 2 | 0 |
+| `calm-after-storm`, settled loss over 2% | 1 | 4, with up to 4.9% |
+
+So the first is not cured, and the second may be worse, though it is within its record of 30%. That is not traced.
+Of 1,000 random scenarios from seed 7320000, 11 fail at dcf500b4 and 10 at b9e774cb. Eight are the same. None of the 10 blames a correct router or splits an epoch.
