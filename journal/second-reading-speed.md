@@ -63,3 +63,11 @@ Another second reader, who wrote none of these, read them without running them.
 | `test_folder_commits.py`, `test_diff.py` and the dissector | As strict. `diff` is excused as only reading, and a new assertion shows that it leaves the folder's files alone. The dissector's test only gains a case. The cause of its one failure is still inferred |
 | Copies acquit no router that resets its links | `relapse_test.cc` is byte for byte as at 0640c184. The rule is sound: it only withholds trials, harm ends one that is under way, and an excused failure takes the mark back. A restart forgets the mark, as it does the pauses |
 | [Rival findings](findings-by-offers.md#rival-findings) | No new way found to lack a conviction for good, or to seal differently. What is not asked for would have been refused, and an earlier date is still fetched. Blame is offered again within 2 s of a pardon or a new `f`, and a new session sends it whole. But a rival that is not fetched is not shelved either, so more rests on that second offer. The change brought no test of a rival round a pardon or a higher `f` |
+
+## The checks
+
+| change | finding |
+|---|---|
+| `promises/shim.c` | Read by one who did not write it. It keeps a compromised router on the library's GHASH, where the shim's hook is. No check changes, and the shim still does harm. Correct routers are untouched |
+| `test_work.py` | Likewise. One figure is lower, and four counts of the attacks are new. None is looser |
+| `testbed/checks` | Only [the move](the-move.md) touched them, and only names and comments. The script's author compared them word by word; nobody else has |
