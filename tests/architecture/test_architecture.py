@@ -9,7 +9,7 @@ import pytest
 
 ROOT = Path(__file__).parents[2]
 BIN = Path(os.environ.get("TALLYMESH_BIN", ROOT / "build" / "bin"))
-CORE = ["base", "crypto", "wire", *(f"dataplane/{name}" for name in ("link", "count", "forward")),
+CORE = ["base", "crypto", "wire", "boundary", *(f"dataplane/{name}" for name in ("link", "count", "forward")),
         *(f"control/{name}" for name in ("ledger", "routing", "flood", "clock", "sync", "audit", "neighbor", "steer")),
         "manage", "router"]
 CORE_LIBRARIES = ["base", "crypto", "wire", "router"]

@@ -1,5 +1,5 @@
 // Routes that take longer to cross than the protocol's fixed waits allow.
-#include "control/routing/long_routes.h"
+#include "boundary/long_routes.h"
 
 #include "control/routing/partitions.h"
 #include "hostile/open_bugs.h"

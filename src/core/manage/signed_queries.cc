@@ -2,7 +2,7 @@
 
 #include <queue>
 
-#include "control/routing/long_routes.h"
+#include "boundary/long_routes.h"
 #include "wire/packet.h"
 
 namespace tallymesh {

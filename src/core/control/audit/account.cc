@@ -1,7 +1,7 @@
 #include "control/audit/account.h"
 
+#include "boundary/long_routes.h"
 #include "control/ledger/naming.h"
-#include "control/routing/long_routes.h"
 
 namespace tallymesh::audit {
 namespace {

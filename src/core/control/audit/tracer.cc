@@ -1,6 +1,6 @@
 #include "control/audit/tracer.h"
 
-#include "control/routing/long_routes.h"
+#include "boundary/long_routes.h"
 #include "control/routing/paths.h"
 
 namespace tallymesh::audit {

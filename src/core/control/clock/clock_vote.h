@@ -20,12 +20,6 @@ struct Partition {
   std::vector<Duration> dissent{};  // how far it is ahead of each synchronised router that says so from outside it
 };
 
-// A neighbour that keeps another time than a router whose host is synchronised.
-struct Dissent {
-  RouterId neighbor;
-  Duration ahead;
-};
-
 struct ClockVote {
   Duration offset;  // of mesh time
   bool is_apart;    // too far from our clock for the link to come up

@@ -46,7 +46,7 @@ void TimeSource::on_start(const Ranges& spent, bool has_run_on) {
   }
 }
 
-void TimeSource::poll(bool is_sealing, std::optional<link::Dissent> dissent) {
+void TimeSource::poll(bool is_sealing, std::optional<routing::Dissent> dissent) {
   flooding_.set_dissent(dissent);
   if (!is_sealing) kept_from_ = std::max(kept_from_, clock_.now() + limits::kDelta * 1s);
   is_checked_ |= clock_.is_confirmed();

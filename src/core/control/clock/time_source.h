@@ -29,7 +29,7 @@ class TimeSource {
   void load(const std::map<std::string, std::string>& stored);
   // With the epochs that its disk calls spent. `has_run_on` if its host may have been up since it sealed the last.
   void on_start(const Ranges& spent, bool has_run_on);
-  void poll(bool is_sealing, std::optional<link::Dissent> dissent);
+  void poll(bool is_sealing, std::optional<routing::Dissent> dissent);
   // Returns the step to the hosts' time, if one is due.
   std::optional<Shift> take_step();
   void set_requires_ntp(bool requires_ntp) { requires_ntp_ = requires_ntp; }

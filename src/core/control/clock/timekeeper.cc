@@ -83,11 +83,11 @@ std::optional<ClockVote> Timekeeper::vote_of(const Link& link) const {
   return ClockVote{offset, is_apart, reading->is_caught_up, {}, {}, reading->shift};
 }
 
-std::optional<Dissent> Timekeeper::dissent() const {
+std::optional<routing::Dissent> Timekeeper::dissent() const {
   if (!links_.caught_up() || !clock_.is_confirmed()) return std::nullopt;
   for (const auto& link : links_.all()) {
     const auto vote = link->state() == State::kUp ? std::nullopt : vote_of(*link);
-    if (vote && vote->is_apart) return Dissent{link->neighbor(), vote->offset};
+    if (vote && vote->is_apart) return routing::Dissent{link->neighbor(), vote->offset};
   }
   return std::nullopt;
 }

@@ -2,6 +2,7 @@
 // Small differences are slewed away. A large one takes a step, after which every link must begin anew.
 #pragma once
 
+#include "boundary/map.h"
 #include "control/clock/clock_vote.h"
 #include "dataplane/link/links.h"
 
@@ -36,7 +37,7 @@ class Timekeeper {
   void poll();
   // Counts the neighbours' votes. Returns the step that the clock must take, if one is due.
   std::optional<Step> hold_vote();
-  std::optional<Dissent> dissent() const;
+  std::optional<routing::Dissent> dissent() const;
   // One with our packet time and another shift.
   bool has_neighbor_across_a_step() const;
   // The last vote found another time as good as ours, and a step may follow.

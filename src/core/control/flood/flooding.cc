@@ -208,7 +208,7 @@ void Flooding::readvertise(News news) {
   }
 }
 
-void Flooding::set_dissent(std::optional<link::Dissent> dissent) {
+void Flooding::set_dissent(std::optional<Dissent> dissent) {
   const bool is_same = dissent && dissent_ && dissent->neighbor == dissent_->neighbor &&
                        std::chrono::abs(dissent->ahead - dissent_->ahead) <= limits::kFarOff / 2;
   if (is_same || (!dissent && !dissent_)) return;

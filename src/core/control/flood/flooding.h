@@ -53,7 +53,7 @@ class Flooding final : link::Offers::Owner {
   void set_observes_only(bool does) {
     if (std::exchange(observes_only_, does) != does) readvertise(does ? News::kGood : News::kBad);
   }
-  void set_dissent(std::optional<link::Dissent> dissent);
+  void set_dissent(std::optional<Dissent> dissent);
   // As in pb::Advertisement. The first waits for the next one that is due anyway.
   void set_was_absent(bool was_absent) { was_absent_ = was_absent; }
   void set_refused(std::set<RouterId> neighbors, bool may_have_old_key);
@@ -158,7 +158,7 @@ class Flooding final : link::Offers::Owner {
   std::vector<Backlog> backlogs_;
   bool was_absent_ = false;
   bool may_have_old_key_ = false;
-  std::optional<link::Dissent> dissent_;
+  std::optional<Dissent> dissent_;
   Ticker dissents_{limits::kPartitionPatience};
   bool drained_ = false;
   bool observes_only_ = false;

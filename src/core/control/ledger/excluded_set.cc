@@ -98,8 +98,7 @@ void ExcludedSet::add(Exclusion exclusion) {
     for (const RouterId router : from_lower_end) id += fmt::format("#{}", number(router));
   }
   ids_.emplace(from_lower_end, id);
-  verdicts_.add(routers, exclusion.verdict);
-  if (is_blame(exclusion.verdict)) blame_.add(routers, exclusion.verdict);
+  enter(routers, exclusion.verdict);
   if (exclusion.verdict == Verdict::kAccused) accused_.insert(routers.begin(), routers.end());
   exclusions_.emplace(id, std::move(exclusion));
 }
@@ -146,29 +145,6 @@ std::vector<const Exclusion*> ExcludedSet::on_parts_of(const Route& routers) con
     for (auto [at, end] = ids_.equal_range(part); at != end; ++at) found.push_back(&exclusions_.at(at->second));
   }
   return found;
-}
-
-std::optional<Verdict> ExcludedSet::verdict_on(std::span<const RouterId> routers) const {
-  std::optional<Verdict> worst;
-  for (const auto& [segment, verdict] : verdicts_.from(routers.front())) {
-    if (std::ranges::equal(segment, routers)) worst = std::max(worst, {verdict});
-  }
-  return worst;
-}
-
-std::optional<Verdict> ExcludedSet::worst_in(std::span<const RouterId> route) const {
-  std::optional<Verdict> worst;
-  verdicts_.for_each_in(route, [&](const auto& part) { worst = std::max(worst, {part.value}); });
-  return worst;
-}
-
-bool ExcludedSet::bars(std::span<const RouterId> route) const {
-  if (blame_.empty()) return false;
-  bool is_barred = false;
-  blame_.for_each_in(route, [&](const auto& part) {
-    is_barred |= part.segment.size() > 1 || (part.segment[0] != route.front() && part.segment[0] != route.back());
-  });
-  return is_barred;
 }
 
 bool ExcludedSet::is_dead_key(RouterId router, uint32_t generation) const {

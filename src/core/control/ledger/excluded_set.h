@@ -22,7 +22,7 @@ using Records = std::map<std::string, Record>;  // by key
 
 using Sources = std::set<Source>;
 
-class ExcludedSet {
+class ExcludedSet : public Verdicts {
  public:
   ExcludedSet() = default;
   // From the records that count for `epoch`. With `deferred` sources it is good for nothing but its digest.
@@ -35,12 +35,6 @@ class ExcludedSet {
   const std::set<RouterId>& amid_failures() const { return amid_failures_; }
   // This verdict on these routers, by their ids.
   bool holds(const Exclusion& exclusion) const;
-  // The gravest verdict on just this router, link or segment.
-  std::optional<Verdict> verdict_on(std::span<const RouterId> routers) const;
-  // The gravest verdict on any part of the route, its end routers included.
-  std::optional<Verdict> worst_in(std::span<const RouterId> route) const;
-  bool is_convicted(RouterId router) const { return verdict_on(std::array{router}) == Verdict::kConvicted; }
-  bool is_accused(RouterId a, RouterId b) const { return verdict_on(std::array{a, b}) == Verdict::kAccused; }
   // Whether anything at all is held against this link or one of its ends.
   bool touches(RouterId a, RouterId b) const {
     return worst_in(std::array{a, b}) || amid_failures_.contains(a) || amid_failures_.contains(b);
@@ -49,8 +43,6 @@ class ExcludedSet {
   bool is_doubted(RouterId a, RouterId b) const { return touches(a, b) || doubted_.contains(link_between(a, b)); }
   // Whether it is in an accused link or segment.
   bool is_in_accusation(RouterId router) const { return accused_.contains(router); }
-  // Whether the route crosses an accused link or segment, or a convicted router in transit.
-  bool bars(std::span<const RouterId> route) const;
   // Whether this set bars all that the other does, and has the same verdicts without blame.
   bool only_adds_blame_to(const ExcludedSet& before) const;
   // Whether blame on a part of it explains this exclusion, which is then left out.
@@ -86,8 +78,6 @@ class ExcludedSet {
   bool rests_on_dates_ = false;
   std::map<std::string, Exclusion> exclusions_;
   std::multimap<Route, std::string> ids_;  // by their routers from the lower end
-  SegmentIndex<Verdict> verdicts_;
-  SegmentIndex<Verdict> blame_;  // the part of those that every packet is checked against
   std::set<RouterId> accused_;
   std::set<RouterId> amid_failures_;
   std::set<LinkId> doubted_;

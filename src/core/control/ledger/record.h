@@ -6,14 +6,12 @@
 #include "base/clock.h"
 #include "base/limits.h"
 #include "base/shared.h"
+#include "boundary/verdicts.h"
 #include "wire/certificate.h"
 
 namespace tallymesh::verdict {
 
-// From the mildest to the gravest. No record holds the first: see audit/admissions.h.
-enum class Verdict : uint8_t { kCongested, kUnstable, kLossy, kAccused, kConvicted };
 std::string_view name_of(Verdict verdict);
-constexpr bool is_blame(Verdict verdict) { return verdict >= Verdict::kAccused; }
 
 // Slot 32 held `congested` in earlier versions.
 inline constexpr size_t kFirstComplaintSlot = limits::kSlots + 1;

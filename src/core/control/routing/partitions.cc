@@ -4,7 +4,7 @@
 #include <map>
 #include <queue>
 
-#include "control/routing/long_routes.h"
+#include "boundary/long_routes.h"
 
 namespace tallymesh::routing {
 namespace {
@@ -64,7 +64,7 @@ std::vector<link::Partition> partitions_of(const Topology& topology, std::span<c
   std::vector<link::Partition> partitions(routers.size());
   const auto knows_the_time = [&](RouterId router) { return Clock::knows(topology.node(router).time_basis); };
   size_t all_knowing = 0;
-  std::vector<std::pair<RouterId, link::Dissent>> dissenters;
+  std::vector<std::pair<RouterId, Dissent>> dissenters;
   for (size_t id = 0; id < topology.size(); ++id) {
     const RouterId router = wire::router_id(id);
     if (!knows_the_time(router)) continue;

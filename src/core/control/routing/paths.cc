@@ -229,19 +229,6 @@ Route Tree::branch_to(RouterId egress) const {
   return route;
 }
 
-bool is_up(const Topology& topology, const Route& route) {
-  const auto is_down = [&](RouterId a, RouterId b) { return !topology.is_up(a, b); };
-  return !route.empty() && !any_hop(route, is_down);
-}
-
-uint64_t capacity_of(const Topology& topology, RouterId from, RouterId to) {
-  const Edge* edge = topology.edge(from, to);
-  if (!edge) return 0;
-  // The certificate's figure is exact, where the edge's is rounded.
-  return edge->capacity_bps == edge->certified_bps ? topology.certificate(from)->capacity_to(to)
-                                                   : static_cast<uint64_t>(edge->capacity_bps);
-}
-
 double narrowest(const Topology& topology, const Route& route) {
   double least = std::numeric_limits<double>::infinity();
   for (size_t hop = 1; hop < route.size(); ++hop) {

@@ -117,9 +117,6 @@ class Tree {
   bool has_long_branch_ = false;  // more routers than fit in a route header
 };
 
-bool is_up(const Topology& topology, const Route& route);
-// In bits a second; 0 if the link never congests.
-uint64_t capacity_of(const Topology& topology, RouterId from, RouterId to);
 // The least capacity on the route; infinite if none of its links congests.
 double narrowest(const Topology& topology, const Route& route);
 uint32_t cost_of(const Topology& topology, const Route& route);

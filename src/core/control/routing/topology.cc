@@ -48,14 +48,6 @@ void agree_on_circuits(Edge& out, Edge& back, const Node& near, const Node& far)
 
 }  // namespace
 
-bool Node::operator==(const Node& other) const {
-  const auto all_of = [](const Node& node) {
-    return std::tie(node.version, node.certificate, node.former, node.edges, node.boot, node.drained,
-                    node.cannot_deliver, node.slowest, node.advertisement.body(), node.advertisement.signature());
-  };
-  return all_of(*this) == all_of(other);
-}
-
 void Topology::install(Instant now, std::shared_ptr<const wire::Certificate> certificate, const pb::Advertisement& says,
                        const pb::Signed& envelope) {
   std::vector<Edge> edges;
@@ -231,27 +223,6 @@ void Topology::share(const NodePool& pool) {
   }
 }
 
-const Edge* Topology::edge(RouterId from, RouterId to) const {
-  const std::vector<Edge>& edges = node(from).edges;
-  const auto found = std::ranges::lower_bound(edges, to, {}, &Edge::to);
-  return found != edges.end() && found->to == to ? &*found : nullptr;
-}
-
-LinkTimes Topology::times_of(RouterId from, RouterId to) const {
-  if (const auto noted = times_.find(link_between(from, to)); noted != times_.end()) return noted->second;
-  const Arrivals& own = arrivals_[number(from)];
-  return {edge(to, from) ? std::max(own.certificate, arrivals_[number(to)].certificate) : own.advertisement};
-}
-
-Instant Topology::failed_at(RouterId from, RouterId to) const {
-  const auto noted = times_.find(link_between(from, to));
-  return noted != times_.end() && edge(from, to) ? noted->second.failed : Instant::never();
-}
-
-bool Topology::has_new_certificate(RouterId router, Instant since) const {
-  return (number(router) < size() ? arrivals_[number(router)].certificate : Instant{}) > since;
-}
-
 void Topology::note_added_links(Instant now, RouterId router, const std::vector<Edge>& edges) {
   const bool is_first = !certificate(router);
   if (is_first && (certified_ < 2 || now < filling_at_ + limits::kSettling)) return void(filling_at_ = now);
@@ -260,34 +231,6 @@ void Topology::note_added_links(Instant now, RouterId router, const std::vector<
     if (!is_first) added_[link_between(router, added.to)] = now;
     if (edge(added.to, router)) later_links_.emplace_back(router, added.to);
   }
-}
-
-bool Topology::is_new_link(RouterId a, RouterId b, Instant since) const {
-  const auto is_new = [&](RouterId end) {
-    return number(end) < size() && arrivals_[number(end)].first_certificate > since;
-  };
-  const auto added = added_.find(link_between(a, b));
-  return is_new(a) || is_new(b) || (added != added_.end() && added->second > since);
-}
-
-bool Topology::was_certified_since(RouterId from, RouterId to, Instant since) const {
-  const Node& end = node(from);
-  return edge(from, to) || (has_new_certificate(from, since) && end.former &&
-                            std::ranges::count(end.former->links, to, &wire::Certificate::Link::neighbor) > 0);
-}
-
-bool Topology::is_up(RouterId a, RouterId b) const {
-  const Edge* link = edge(a, b);
-  return link && link->up;
-}
-
-bool Topology::was_up_since(RouterId a, RouterId b, Instant since) const {
-  return is_up(a, b) && (last_change_ <= since || times_of(a, b).changed <= since);
-}
-
-bool Topology::is_steady_since(RouterId a, RouterId b, Instant since) const {
-  return is_up(a, b) && (std::min(arrivals_[number(a)].advertisement, arrivals_[number(b)].advertisement) <= since ||
-                         times_of(a, b).changed <= since);
 }
 
 std::string Topology::name_of(RouterId router) const {

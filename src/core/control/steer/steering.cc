@@ -7,8 +7,8 @@
 #include "base/search.h"
 
 #include "base/invariant.h"
+#include "boundary/long_routes.h"
 #include "control/routing/dark_sites.h"
-#include "control/routing/long_routes.h"
 
 namespace tallymesh::steer {
 namespace {

@@ -5,13 +5,13 @@
 #include <variant>
 
 #include "base/hash_map.h"
-#include "control/routing/topology.h"
+#include "boundary/map.h"
 
 namespace tallymesh::count {
 
 class CertifiedLinks {
  public:
-  explicit CertifiedLinks(const routing::Topology& topology) : topology_(topology) {}
+  explicit CertifiedLinks(const routing::Map& topology) : topology_(topology) {}
 
   bool has(RouterId a, RouterId b) {
     if (std::exchange(certificates_, topology_.certificates_seen()) != topology_.certificates_seen()) known_.clear();
@@ -20,7 +20,7 @@ class CertifiedLinks {
   }
 
  private:
-  const routing::Topology& topology_;
+  const routing::Map& topology_;
   uint64_t certificates_ = 0;
   HashMap<LinkId, std::monostate> known_;
 };

@@ -9,7 +9,7 @@
 #pragma once
 
 #include "base/limits.h"
-#include "control/routing/long_routes.h"
+#include "boundary/long_routes.h"
 #include "wire/frame_metadata.h"
 #include "wire/packet.h"
 
@@ -37,7 +37,7 @@ inline wire::HeaderTime time_of(const wire::RouteHeader& header, wire::Date date
 
 // From its date, over so many links that end at `position`. One that does not begin at the ingress gets up to two steps
 // more, of which a route header that stands for the date may have used one. A long link adds time for three repairs.
-inline Duration time_to_cross(const routing::Topology& topology, const wire::RouteView& route, size_t position,
+inline Duration time_to_cross(const routing::Map& topology, const wire::RouteView& route, size_t position,
                               size_t links) {
   Duration time = deadline(std::min(position, links + 2));
   for (size_t at = position - links; at < position; ++at) {

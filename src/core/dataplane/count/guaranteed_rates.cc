@@ -2,12 +2,12 @@
 
 #include <cmath>
 
-#include "control/routing/paths.h"
+#include "boundary/map.h"
 
 namespace tallymesh::count {
 namespace {
 
-bool has_fixed_capacity(const routing::Topology& topology, RouterId from, RouterId to) {
+bool has_fixed_capacity(const routing::Map& topology, RouterId from, RouterId to) {
   const routing::Edge* link = topology.edge(from, to);
   return link && link->certified_bps > 0 && topology.certificate(from)->circuits_to(to).empty();
 }
@@ -15,7 +15,7 @@ bool has_fixed_capacity(const routing::Topology& topology, RouterId from, Router
 }  // namespace
 
 // Reports and summaries go first, and may fill a thin link.
-double guarantee_of(const routing::Topology& topology, std::span<const RouterId> segment, uint64_t limit_bps) {
+double guarantee_of(const routing::Map& topology, std::span<const RouterId> segment, uint64_t limit_bps) {
   const uint64_t capacity_bps = routing::capacity_of(topology, segment.end()[-2], segment.back());
   if (capacity_bps == 0) return INFINITY;
   const double link = static_cast<double>(wire::lower_capacity(capacity_bps, limit_bps)) / 8;

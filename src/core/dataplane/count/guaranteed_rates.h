@@ -6,7 +6,7 @@
 
 #include "base/clock.h"
 #include "base/hash_map.h"
-#include "control/routing/topology.h"
+#include "boundary/map.h"
 #include "wire/packet.h"
 
 namespace tallymesh::count {
@@ -15,11 +15,11 @@ namespace tallymesh::count {
 using InputLimits = HashMap<RouterId, uint64_t>;
 
 // In bytes a second, of the segment's last link. Infinite if that never congests.
-double guarantee_of(const routing::Topology& topology, std::span<const RouterId> segment, uint64_t limit_bps = 0);
+double guarantee_of(const routing::Map& topology, std::span<const RouterId> segment, uint64_t limit_bps = 0);
 
 class GuaranteedRates {
  public:
-  GuaranteedRates(const Clock& clock, const routing::Topology& topology, const wire::Certificate& own)
+  GuaranteedRates(const Clock& clock, const routing::Map& topology, const wire::Certificate& own)
       : clock_(clock), topology_(topology), own_(own) {}
 
   void follow(const InputLimits& limits) { input_limits_ = &limits; }
@@ -50,7 +50,7 @@ class GuaranteedRates {
   uint32_t max_adjacent_of(RouterId router);
 
   const Clock& clock_;
-  const routing::Topology& topology_;
+  const routing::Map& topology_;
   const wire::Certificate& own_;
   const InputLimits* input_limits_ = nullptr;
   HashMap<Key, Meter> meters_;

@@ -1,5 +1,5 @@
 // The part of SentRuns that counts each customer's losses for the operator, and that tells what to repeat.
-#include "control/routing/long_routes.h"
+#include "boundary/long_routes.h"
 #include "dataplane/count/sent_runs.h"
 
 namespace tallymesh::count {

@@ -3,14 +3,14 @@
 #pragma once
 
 #include "base/clock.h"
-#include "control/routing/topology.h"
+#include "boundary/map.h"
 #include "wire/pair_key.h"
 
 namespace tallymesh::count {
 
 class Keyring {
  public:
-  Keyring(const wire::Self& self, const Clock& clock, const routing::Topology& topology)
+  Keyring(const wire::Self& self, const Clock& clock, const routing::Map& topology)
       : self_(self), clock_(clock), topology_(topology) {}
 
   // Null if the router's certificate has not come yet.
@@ -84,7 +84,7 @@ class Keyring {
   }
   const wire::Self& self_;
   const Clock& clock_;
-  const routing::Topology& topology_;
+  const routing::Map& topology_;
   std::vector<Entry> entries_;
   size_t next_ = 0;
   size_t unprepared_ = 0;  // routers still to be looked at, since a certificate last came

@@ -1,8 +1,8 @@
 #include "dataplane/count/received_runs.h"
 
 #include "base/prefetch.h"
-#include "control/routing/long_routes.h"
-#include "control/routing/paths.h"
+#include "boundary/long_routes.h"
+#include "boundary/map.h"
 
 namespace tallymesh::count {
 namespace {

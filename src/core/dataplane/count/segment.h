@@ -5,7 +5,7 @@
 #include <memory>
 
 #include "base/pacing.h"
-#include "control/audit/agenda.h"
+#include "dataplane/count/agenda.h"
 #include "dataplane/count/late_news.h"
 #include "wire/messages.pb.h"
 

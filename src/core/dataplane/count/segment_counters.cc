@@ -3,7 +3,7 @@
 #include <bit>
 
 #include "base/invariant.h"
-#include "control/routing/paths.h"
+#include "boundary/map.h"
 #include "dataplane/count/sample.h"
 
 namespace tallymesh::count {

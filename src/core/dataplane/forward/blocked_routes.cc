@@ -1,13 +1,12 @@
 #include "dataplane/forward/blocked_routes.h"
 
+#include <set>
+
 namespace tallymesh::forward {
 
-void BlockedRoutes::set(const verdict::ExcludedSet& excluded, Instant from) {
+void BlockedRoutes::set(const verdict::Verdicts& verdicts, Instant from) {
   if (from == Instant::never()) all_.clear();
-  std::set<Route> fresh;
-  for (const auto& [id, exclusion] : excluded.all()) {
-    if (verdict::is_blame(exclusion.verdict)) fresh.insert(verdict::route_of(exclusion.routers));
-  }
+  std::set<Route> fresh(verdicts.blamed().begin(), verdicts.blamed().end());
   for (auto& [routers, period] : all_) {
     if (period.until == Instant::max() && fresh.erase(routers) == 0) period.until = from;
   }

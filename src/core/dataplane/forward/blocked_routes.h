@@ -1,7 +1,8 @@
 // Since when, and until when, each router, link and segment has lately been barred by blame.
 #pragma once
 
-#include "control/ledger/excluded_set.h"
+#include "base/instant.h"
+#include "boundary/verdicts.h"
 
 namespace tallymesh::forward {
 
@@ -9,11 +10,11 @@ class BlockedRoutes {
  public:
   enum class Barred { kNever, kAtTimes, kThroughout };
 
-  // The blame in this set holds from then on, and no other. Times never go back, but Instant::never() rewrites the
+  // Their blame holds from then on, and no other. Times never go back, but Instant::never() rewrites the
   // past.
-  void set(const verdict::ExcludedSet& excluded, Instant from);
+  void set(const verdict::Verdicts& verdicts, Instant from);
   void forget_before(Instant time);
-  // As ExcludedSet::bars.
+  // As Verdicts::bars.
   Barred since(Instant time, const Route& route) const;
 
  private:

@@ -5,7 +5,7 @@
 
 #include "base/clock.h"
 #include "base/hash_map.h"
-#include "control/routing/topology.h"
+#include "boundary/map.h"
 #include "wire/packet.h"
 
 namespace tallymesh::forward {
@@ -22,7 +22,7 @@ class OnwardLoads {
     std::array<Part, 4> largest{};  // a newcomer takes the place of the least, so these are lower bounds
   };
 
-  OnwardLoads(const Clock& clock, const routing::Topology& topology) : clock_(clock), topology_(topology) {}
+  OnwardLoads(const Clock& clock, const routing::Map& topology) : clock_(clock), topology_(topology) {}
 
   // `position` is this router's. The bytes wait in `meter`, which is the route's own, begins at 0, and must stay in
   // place until post(). So a packet touches no other memory, and a load is looked up once a second for each route.
@@ -53,7 +53,7 @@ class OnwardLoads {
   int64_t second() const { return clock_.now().uptime() / 1s; }
 
   const Clock& clock_;
-  const routing::Topology& topology_;
+  const routing::Map& topology_;
   Instant second_ends_{};
   mutable std::vector<Passage> unposted_;
   int64_t unposted_second_ = 0;

@@ -1,6 +1,6 @@
 #include "dataplane/forward/route_filter.h"
 
-#include "control/routing/long_routes.h"
+#include "boundary/long_routes.h"
 
 namespace tallymesh::forward {
 namespace {
@@ -12,7 +12,7 @@ Duration wait_at(size_t position, size_t routers) {
 
 // The news must reach a far ingress, which takes twice as long as its last packets do to come back. But no router
 // waits longer than the next.
-Duration wait_at_the_blame(const routing::Topology& topology, std::span<const RouterId> route, size_t position) {
+Duration wait_at_the_blame(const routing::Map& topology, std::span<const RouterId> route, size_t position) {
   const Duration extra = routing::extra_time(topology, route.first(position + 1));
   return std::min(limits::kBarringGrace + 3 * extra, wait_at(position, route.size()));
 }

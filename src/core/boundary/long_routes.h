@@ -8,7 +8,7 @@
 #include <span>
 
 #include "base/limits.h"
-#include "control/routing/topology.h"
+#include "boundary/map.h"
 
 namespace tallymesh::routing {
 
@@ -17,28 +17,28 @@ inline constexpr Duration kLeastLinkTime = 10ms;  // half the longest batch
 inline constexpr Duration kRelayTime = 20ms;      // of a record in one router: for its disk, and for a poll
 
 // One way. A link is no slower than either end says, so a liar cannot slow one that it is not an end of.
-inline Duration wire_time(const Topology& topology, RouterId a, RouterId b) {
-  return std::min(topology.node(a).slowest, topology.node(b).slowest);
+inline Duration wire_time(const Map& map, RouterId a, RouterId b) {
+  return std::min(map.node(a).slowest, map.node(b).slowest);
 }
 
-inline Duration wire_time(const Topology& topology, std::span<const RouterId> route) {
+inline Duration wire_time(const Map& map, std::span<const RouterId> route) {
   Duration sum{};
-  for (size_t at = 1; at < route.size(); ++at) sum += wire_time(topology, route[at - 1], route[at]);
+  for (size_t at = 1; at < route.size(); ++at) sum += wire_time(map, route[at - 1], route[at]);
   return sum;
 }
 
 // For a packet: the wire, and a short queue.
-inline Duration link_time(const Topology& topology, RouterId a, RouterId b) {
-  return std::clamp(wire_time(topology, a, b) + limits::kQueueTarget, kLeastLinkTime, limits::kEasyLag);
+inline Duration link_time(const Map& map, RouterId a, RouterId b) {
+  return std::clamp(wire_time(map, a, b) + limits::kQueueTarget, kLeastLinkTime, limits::kEasyLag);
 }
 
 // What a packet may take on this route beyond what it may on a short one with quick links.
-inline Duration extra_time(const Topology& topology, std::span<const RouterId> route) {
+inline Duration extra_time(const Map& map, std::span<const RouterId> route) {
   constexpr Duration kMost = 1250ms;
   static_assert(limits::kReportSlack + 2 * kMost < limits::kTraceAge, "an overdue packet must still be in the logs");
   if (route.size() <= kShortRoute) return 0s;
   Duration sum{};
-  for (size_t at = 1; at < route.size(); ++at) sum += link_time(topology, route[at - 1], route[at]);
+  for (size_t at = 1; at < route.size(); ++at) sum += link_time(map, route[at - 1], route[at]);
   return std::min(sum - int64_t{kShortRoute - 1} * kLeastLinkTime, kMost);
 }
 

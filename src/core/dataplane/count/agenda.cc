@@ -1,4 +1,4 @@
-#include "control/audit/agenda.h"
+#include "dataplane/count/agenda.h"
 
 #include "base/invariant.h"
 #include "base/prefetch.h"
