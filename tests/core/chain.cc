@@ -59,7 +59,7 @@ void Chain::Node::poll() {
   auditor.poll();
   for (const auto& link : links.all()) {
     link->on_synced();
-    link->poll();
+    links.of(*link).poll();
   }
 }
 

@@ -9,6 +9,7 @@ namespace {
 class AnIdleLink : public testing::Test {
  protected:
   link::Link& link() { return *chain_[0].links.find(RouterId{1}); }
+  link::Neighbor& neighbor() { return chain_[0].links.of(link()); }
   uint64_t hellos() { return chain_[0].counters.control.hellos.count; }
   // So that the next hello is far off.
   void pass_a_hello() {
@@ -40,7 +41,7 @@ TEST_F(AnIdleLink, SendsAFrameAtTheNextPoll) {
 TEST_F(AnIdleLink, SendsAMessageAtTheNextPoll) {
   pass_a_hello();
   const uint64_t before = chain_[0].counters.control.chunks.count;
-  ASSERT_TRUE(link().send_message(Buffer(2)));
+  ASSERT_TRUE(neighbor().send_message(Buffer(2)));
   chain_.wait(Chain::kStep);
   EXPECT_EQ(chain_[0].counters.control.chunks.count, before + 1);
 }
@@ -49,7 +50,7 @@ TEST_F(AnIdleLink, SavesUpNoBurst) {
   pass_a_hello();
   chain_.wait(5 * Chain::kStep);
   for (int packet = 0; packet < 500; ++packet) link().send_frame({}, chain_.packet(), 100);
-  link().poll();
+  neighbor().poll();
   EXPECT_LE(static_cast<double>(link().health().data_bytes),
             1500 + seconds(limits::kQueueBurst) * Chain::kCapacity / 8);
 }

@@ -87,7 +87,7 @@ Recording record_a_handshake() {
   for (size_t turn = 0; turn < 40 && recording.empty(); ++turn) {
     clock.advance(clock.now() + 10ms);
     End& end = ends[turn % 2];
-    end.link().poll();
+    end.neighbor().poll();
     for (const Buffer& datagram : end.sent) {
       if (datagram[0] == static_cast<uint8_t>(DatagramType::kGreeting)) append(greetings, datagram);
       if (datagram[0] == static_cast<uint8_t>(DatagramType::kSealed))

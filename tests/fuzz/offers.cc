@@ -50,7 +50,7 @@ class Offerer final : fuzzing::IdleListener, link::Offers::Owner {
   Clock clock_{Instant(1h), MeshTime(1'700'000'000s)};
   crypto::Random random_{crypto::Secret{}};
   Counters counters_;
-  link::Links links_{link::Context{self_, clock_, random_, counters_, *this, 250ms, 1400, true}};
+  link::Neighbors links_{link::Context{self_, clock_, random_, counters_, *this, 250ms, 1400, true}};
   link::Offers offers_{clock_, counters_, links_, *this, 1s};
 };
 

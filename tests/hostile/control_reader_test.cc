@@ -35,7 +35,7 @@ class AControlReader : public TwoEnds {
 
   // Returns the kinds of the messages that were parsed and handed on.
   std::vector<int> receive(const std::vector<Buffer>& messages) {
-    for (const Buffer& message : messages) neighbor_.link().send_message(message);
+    for (const Buffer& message : messages) neighbor_.neighbor().send_message(message);
     do {
       round();
     } while (upstream_.link().session() && neighbor_.link().session()->stream().has_unsent());
@@ -63,15 +63,15 @@ class AControlReader : public TwoEnds {
 TEST_F(AControlReader, SkipsAMessageThatIsLargerThanItsKindNeedsAndReadsTheNext) {
   for (const int kind : {Control::kTrace, Control::kTestimony, Control::kCertificate, Control::kAdvertisement,
                          Control::kExchange, Control::kSpent, Control::kRecordRequest}) {
-    upstream_.link().send_message(field(Control::kTrace));
-    upstream_.link().send_message(Buffer{Control::kCertificateRequest << 3, 1});
+    upstream_.neighbor().send_message(field(Control::kTrace));
+    upstream_.neighbor().send_message(Buffer{Control::kCertificateRequest << 3, 1});
     EXPECT_THAT(receive({field(kind, empty_entries(200'000)), field(Control::kSpent)}), ElementsAre(Control::kSpent));
   }
   EXPECT_EQ(rejects(Reject::kMalformed), 7);
 }
 
 TEST_F(AControlReader, KeepsNothingOfAMessageThatItSkips) {
-  neighbor_.link().send_message(field(Control::kAdvertisement, Buffer(1'000'000)));
+  neighbor_.neighbor().send_message(field(Control::kAdvertisement, Buffer(1'000'000)));
   round();
   while (neighbor_.link().session()->stream().has_unsent()) {
     exchange(neighbor_, 1, 1ms);
@@ -83,9 +83,9 @@ TEST_F(AControlReader, TakesOneAnswerForEachQuestion) {
   const Buffer testimony = field(Control::kTestimony);
   const Buffer certificate = field(Control::kCertificate);
   EXPECT_THAT(receive({testimony, certificate}), IsEmpty());
-  upstream_.link().send_message(field(Control::kTrace));
+  upstream_.neighbor().send_message(field(Control::kTrace));
   EXPECT_THAT(receive({certificate, testimony, testimony}), ElementsAre(Control::kTestimony));
-  upstream_.link().send_message(Buffer{Control::kCertificateRequest << 3, 1});
+  upstream_.neighbor().send_message(Buffer{Control::kCertificateRequest << 3, 1});
   EXPECT_THAT(receive({testimony, certificate, certificate}), ElementsAre(Control::kCertificate));
   EXPECT_EQ(rejects(Reject::kUnexpected), 6);
 }
@@ -160,7 +160,7 @@ TEST_F(AControlReader, TakesTheLargestMessagesThatCorrectRoutersRelay) {
   while (accusation.certificates_size() < 7)
     accusation.add_certificates()->mutable_body()->resize(limits::kLargestCertificate);
   messages[3].set_abridged("its key");
-  upstream_.link().send_message(field(Control::kTrace));
+  upstream_.neighbor().send_message(field(Control::kTrace));
   for (const Control& message : messages) {
     const std::string bytes = message.SerializeAsString();
     EXPECT_THAT(receive({Buffer(bytes.begin(), bytes.end())}), ElementsAre(message.kind_case()));

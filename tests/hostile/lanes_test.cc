@@ -25,7 +25,7 @@ class AThinLink : public testing::Test {
     for (; polls > 0; --polls) {
       clock_.advance(clock_.now() + 20ms);
       before_each();
-      for (End* end : {&near_, &far_}) end->link().poll();
+      for (End* end : {&near_, &far_}) end->neighbor().poll();
       near_.deliver_to(far_);
       far_.deliver_to(near_);
       if (!far_.link().session()) continue;
@@ -58,7 +58,7 @@ TEST_F(AThinLink, SendsARecordAndThenASummaryAheadOfTracesThatHaveNotBegun) {
   pb::Control summary;
   summary.mutable_exchange()->mutable_summary()->set_body(std::string(100, 'S'));
   near_.links.send(kDownstream, summary, {kUpstream, kDownstream});
-  near_.link().send_message(Buffer(100, 'R'));
+  near_.neighbor().send_message(Buffer(100, 'R'));
   run(200);
   EXPECT_EQ(letters_, "aRSbc");
 }
@@ -76,7 +76,7 @@ TEST_F(AThinLink, LeavesKeptPacketsTheirFloorBesideTraces) {
 
 TEST_F(AThinLink, LeavesPacketsTheirThirdBesideFloodedRecords) {
   const double delivered = share_delivered({kUpstream}, [&] {
-    while (near_.link().has_room()) near_.link().send_message(Buffer(600, 'R'));
+    while (near_.link().has_room()) near_.neighbor().send_message(Buffer(600, 'R'));
   });
   EXPECT_GT(delivered, 0.9);
 }

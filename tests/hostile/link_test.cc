@@ -34,7 +34,7 @@ TEST_F(TwoEnds, AThiefOfTheOldKeyCannotSaveItsSessionByShowingTheNewIdentity) {
   End thief(clock_, {kDownstream, 1});
   exchange(thief);
   End owner(clock_, {kDownstream, 2});
-  owner.link().poll();
+  owner.neighbor().poll();
   owner.deliver_to(upstream_);
   EXPECT_EQ(upstream_.link().peer_generation(), 1);
 }
@@ -63,7 +63,7 @@ TEST_F(TwoEnds, ARebootIsNoticedAlthoughTheLinkWasUncertifiedMeanwhile) {
 // A router takes a new boot id without restarting once its clock has been stepped.
 TEST_F(TwoEnds, AGreetingHeldBackFromBeforeANewBootIdOpensNoLastingSession) {
   End downstream(clock_, {kDownstream, 1, BootId{7}});
-  downstream.link().poll();
+  downstream.neighbor().poll();
   downstream.deliver_to(upstream_);
   upstream_.deliver_to(downstream);
   downstream.link().close("its clock was stepped");
@@ -78,7 +78,7 @@ TEST_F(TwoEnds, NorDoesOneThatWasAnsweredFromWithinASession) {
   exchange(downstream);
   upstream_.link().close("its clock was stepped");
   clock_.advance(clock_.now() + 100ms);
-  upstream_.link().poll();
+  upstream_.neighbor().poll();
   upstream_.deliver_to(downstream);
   downstream.link().close("its clock was stepped");
   downstream.self.boot = BootId{8};
@@ -94,7 +94,7 @@ TEST_F(TwoEnds, ATapedDatagramIsRefusedLongBeforeItsNumbersComeRound) {
   End downstream(clock_, {kDownstream});
   exchange(downstream);
   clock_.advance(clock_.now() + limits::kHelloPeriod);
-  downstream.link().poll();
+  downstream.neighbor().poll();
   const Buffer taped = downstream.sent.at(0);
   for (int round = 0; round < 1 << 16; ++round) {  // all under one key, or its tag would refuse it
     downstream.link().session()->push({kDownstream}, Buffer(1), 1);
@@ -113,13 +113,13 @@ TEST_F(TwoEnds, KeysAreRenewedWithinTheSessionAndCostNoDatagramThoughGreetingsAr
   End downstream(clock_, {kDownstream});
   exchange(downstream);
   clock_.advance(clock_.now() + limits::kHelloPeriod);
-  downstream.link().poll();
+  downstream.neighbor().poll();
   const Buffer taped = downstream.sent.at(0);
   crypto::Random dice({});
   const auto is_lost = [&](const Buffer& datagram) { return is_greeting(datagram) && dice.below(2) == 0; };
   for (const Instant end = clock_.now() + 5 * limits::kRekeyAfter; clock_.now() < end;) {
     clock_.advance(clock_.now() + 50ms);
-    for (End* one : {&upstream_, &downstream}) one->link().poll();
+    for (End* one : {&upstream_, &downstream}) one->neighbor().poll();
     for (End* one : {&upstream_, &downstream}) std::erase_if(one->sent, is_lost);
     auto crossing = std::exchange(upstream_.sent, {});
     downstream.deliver_to(upstream_);
@@ -137,7 +137,7 @@ TEST_F(TwoEnds, KeysThatCannotBeRenewedExpire) {
   exchange(downstream);
   for (const Instant end = clock_.now() + limits::kKeyLifetime; clock_.now() < end;) {
     clock_.advance(clock_.now() + 100ms);
-    for (End* one : {&upstream_, &downstream}) one->link().poll();
+    for (End* one : {&upstream_, &downstream}) one->neighbor().poll();
     std::erase_if(upstream_.sent, is_greeting);
     upstream_.deliver_to(downstream);
     downstream.deliver_to(upstream_);
@@ -150,7 +150,7 @@ TEST_F(TwoEnds, ReplayedGreetingsCostNoKeyExchange) {
   std::vector<Buffer> tape;
   for (int round = 0; round < 20; ++round) {
     clock_.advance(clock_.now() + 20ms);
-    for (End* one : {&upstream_, &downstream}) one->link().poll();
+    for (End* one : {&upstream_, &downstream}) one->neighbor().poll();
     std::ranges::copy_if(upstream_.sent, std::back_inserter(tape), is_greeting);
     upstream_.deliver_to(downstream);
     downstream.deliver_to(upstream_);
@@ -164,37 +164,37 @@ TEST_F(TwoEnds, ReplayedGreetingsCostNoKeyExchange) {
 
 TEST_F(TwoEnds, ALinkThatStaysDownSaysWhy) {
   using link::Obstacle;
-  EXPECT_EQ(upstream_.link().why_not_up(), describe(Obstacle::kSilence));
+  EXPECT_EQ(upstream_.neighbor().why_not_up(), describe(Obstacle::kSilence));
   upstream_.links.on_datagram(Buffer{0x11, number(kDownstream), 0});
-  EXPECT_EQ(upstream_.link().why_not_up(), describe(Obstacle::kOtherVersion));
+  EXPECT_EQ(upstream_.neighbor().why_not_up(), describe(Obstacle::kOtherVersion));
   End stranger(clock_, {.id = kDownstream, .operator_seed = {9}});
   exchange(stranger);
-  EXPECT_EQ(upstream_.link().why_not_up(), describe(Obstacle::kOtherOperator));
+  EXPECT_EQ(upstream_.neighbor().why_not_up(), describe(Obstacle::kOtherOperator));
   End deaf(clock_, {kDownstream});
-  deaf.link().poll();
+  deaf.neighbor().poll();
   deaf.deliver_to(upstream_);
-  EXPECT_EQ(upstream_.link().why_not_up(), describe(Obstacle::kUnanswered));
+  EXPECT_EQ(upstream_.neighbor().why_not_up(), describe(Obstacle::kUnanswered));
   clock_.advance(clock_.now() + 2s);
-  EXPECT_EQ(upstream_.link().why_not_up(), describe(Obstacle::kSilence));
+  EXPECT_EQ(upstream_.neighbor().why_not_up(), describe(Obstacle::kSilence));
 }
 
 TEST_F(TwoEnds, ARouterOfTheSecondVersionIsRefusedAndTheReasonIsPlain) {
   End old(clock_, {kDownstream});
   for (int round = 0; round < 20; ++round) {
     clock_.advance(clock_.now() + 20ms);
-    for (End* end : {&upstream_, &old}) end->link().poll();
+    for (End* end : {&upstream_, &old}) end->neighbor().poll();
     upstream_.deliver_to(old);
     for (Buffer& datagram : old.sent) datagram[0] = 0x20 | (datagram[0] & 0xf);
     old.deliver_to(upstream_);
   }
   EXPECT_EQ(upstream_.link().state(), link::State::kDown);
-  EXPECT_THAT(std::string(upstream_.link().why_not_up()), testing::HasSubstr("another version"));
+  EXPECT_THAT(std::string(upstream_.neighbor().why_not_up()), testing::HasSubstr("another version"));
 }
 
 // It sums packets differently, so a segment with an end of each version would be accused.
 TEST_F(TwoEnds, ARouterOfTheFourthVersionIsRefused) {
   upstream_.links.on_datagram(Buffer{0x41, number(kDownstream), 0});
-  EXPECT_EQ(upstream_.link().why_not_up(), describe(link::Obstacle::kOtherVersion));
+  EXPECT_EQ(upstream_.neighbor().why_not_up(), describe(link::Obstacle::kOtherVersion));
 }
 
 // Upstream takes the link for unlimited, and so shapes nothing. To it the link seems choked, and it keeps beginning
@@ -224,14 +224,14 @@ class ALinkThatKeepsOrder : public TwoEnds {
   // In a datagram of its own, which is returned.
   Buffer send(const Buffer& frame) {
     session().push({kUpstream}, frame, frame.size());
-    upstream_.link().poll();
+    upstream_.neighbor().poll();
     return std::exchange(upstream_.sent, {}).back();
   }
   // Packet 1 is lost, and packet 2 arrives.
   void open_a_gap() {
     send(frame_named(1));
     downstream_.links.on_datagram(send(frame_named(2)));
-    downstream_.link().poll();
+    downstream_.neighbor().poll();
     downstream_.deliver_to(upstream_);
   }
 
@@ -257,10 +257,10 @@ TEST_F(ALinkThatKeepsOrder, GivesUpAHeldPacketWhenTheSessionEnds) {
 
 TEST_F(ALinkThatKeepsOrder, HoldsNoReportAndNoControlMessage) {
   open_a_gap();
-  upstream_.link().send_message(as_bytes("news"));
+  upstream_.neighbor().send_message(as_bytes("news"));
   session().push({kUpstream}, frame_named(3, wire::FrameKind::kReport), 0);
   session().push({kUpstream}, frame_named(4), 3);
-  upstream_.link().poll();
+  upstream_.neighbor().poll();
   upstream_.deliver_to(downstream_);
   EXPECT_THAT(downstream_.taken, ElementsAre(3));
   EXPECT_TRUE(downstream_.link().session()->stream().has_unread());
@@ -275,7 +275,7 @@ TEST_F(ALinkThatKeepsOrder, ReleasesWhatItHoldsOnceTheSenderGivesUpThoughNothing
   downstream_.links.on_datagram(send(frame_named(2)));
   for (Duration waited{}; waited < limits::kRepairTime + 20ms; waited += 10ms) {
     clock_.advance(clock_.now() + 10ms);
-    for (End* end : {&upstream_, &downstream_}) end->link().poll();
+    for (End* end : {&upstream_, &downstream_}) end->neighbor().poll();
     std::erase_if(upstream_.sent, [&](const Buffer& datagram) { return datagram.size() > doomed.size(); });
     upstream_.deliver_to(downstream_);
     downstream_.deliver_to(upstream_);
@@ -292,7 +292,7 @@ TEST_F(ALinkThatKeepsOrder, TakesEachPacketInOrderOrGivesItUpWhateverTheWireDoes
     if (name < kPackets) session().push({kUpstream}, frame_named(name), 3);
     const unsigned percent_lost = name < kPackets ? name / 65 : 0;
     for (auto [from, to] : {std::pair(&upstream_, &downstream_), std::pair(&downstream_, &upstream_)}) {
-      from->link().poll();
+      from->neighbor().poll();
       if (name % 5 != 0) continue;
       std::ranges::shuffle(from->sent, random);
       std::erase_if(from->sent,
@@ -311,8 +311,8 @@ TEST_F(ALinkThatKeepsOrder, SendsNoMoreThanAWindowBeyondItsFloor) {
   session().push({kUpstream}, frame_named(0), 3);
   const Buffer message(limits::kLargestMessage);
   while (session().push({kUpstream}, Buffer(1000), 1000)) continue;
-  upstream_.link().send_message(message);
-  upstream_.link().poll();
+  upstream_.neighbor().send_message(message);
+  upstream_.neighbor().poll();
   EXPECT_EQ(upstream_.sent.size(), limits::kWindowDatagrams);
 }
 
@@ -321,7 +321,7 @@ TEST_F(ALinkThatKeepsOrder, AnswersNoReplay) {
   downstream_.links.on_datagram(taped);
   exchange(downstream_, 5);
   downstream_.links.on_datagram(taped);
-  downstream_.link().poll();
+  downstream_.neighbor().poll();
   EXPECT_THAT(downstream_.sent, IsEmpty());
   EXPECT_THAT(downstream_.taken, ElementsAre(1));
 }
@@ -350,7 +350,7 @@ TEST(TinyPackets, CannotMakeACorrectRouterSendMoreThanItsCapacity) {
   for (int round = 0; round < 10'000; ++round) {
     clock.advance(clock.now() + 1ms);
     for (int i = 0; i < 20 && upstream.link().session(); ++i) upstream.link().session()->push({kUpstream}, frame, 1);
-    for (End* end : {&upstream, &downstream}) end->link().poll();
+    for (End* end : {&upstream, &downstream}) end->neighbor().poll();
     for (const Buffer& datagram : upstream.sent) on_the_wire += datagram.size() + wire::kUnderlayOverhead;
     upstream.deliver_to(downstream);
     downstream.deliver_to(upstream);

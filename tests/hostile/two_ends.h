@@ -3,7 +3,7 @@
 
 #include <gmock/gmock.h>
 
-#include "dataplane/link/links.h"
+#include "control/neighbor/neighbors.h"
 #include "operator/authority.h"
 
 namespace tallymesh {
@@ -52,6 +52,7 @@ class End final : link::Listener {
         links(context_for(clock, who)) {}
 
   link::Link& link() const { return *links.all().front(); }
+  link::Neighbor& neighbor() { return links.of(link()); }
   void deliver_to(End& other) {
     for (const Buffer& datagram : std::exchange(sent, {})) other.links.on_datagram(datagram);
   }
@@ -103,7 +104,7 @@ class End final : link::Listener {
   crypto::Random random_;
 
  public:
-  link::Links links;
+  link::Neighbors links;
 };
 
 class TwoEnds : public testing::Test {
@@ -111,7 +112,7 @@ class TwoEnds : public testing::Test {
   void exchange(End& downstream, int rounds = 20, Duration pause = 20ms) {
     for (int round = 0; round < rounds; ++round) {
       clock_.advance(clock_.now() + pause);
-      for (End* end : {&upstream_, &downstream}) end->link().poll();
+      for (End* end : {&upstream_, &downstream}) end->neighbor().poll();
       upstream_.deliver_to(downstream);
       downstream.deliver_to(upstream_);
     }

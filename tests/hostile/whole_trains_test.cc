@@ -16,7 +16,7 @@ void deliver_at_once(End& to, const Datagrams& datagrams, link::JoinedTrains* jo
 void leave_gaps_for_the_next_ack(Railway& link) {
   for (uint16_t name = 0; name < 400; ++name) {
     link.to.link().send_frame({}, frame_named(name), 3);
-    link.to.link().poll();
+    link.to.neighbor().poll();
     name % 2 == 0 ? link.to.sent.clear() : link.to.deliver_to(link.from);
   }
 }
@@ -45,7 +45,7 @@ TEST(ATrainThatTheHostSeals, IsRepairedAndAckedLikeAnother) {
 TEST(ATrainThatTheHostSeals, KeepsItsContentIfTheSessionEndsMeanwhile) {
   Railway link(kRailwayBps, /*host_seals_trains=*/true);
   for (int frames = 0; frames < 20; ++frames) link.from.link().send_frame({}, Buffer(500, 0x80), 500);
-  link.from.link().poll();
+  link.from.neighbor().poll();
   const Buffer before(link.from.lent.begin(), link.from.lent.end());
   ASSERT_GT(before.size(), 10'000);
   link.from.link().close("for the test");

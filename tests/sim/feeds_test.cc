@@ -1,4 +1,4 @@
-// Thin flooding: see flood/feeds.h.
+// Thin flooding: see neighbor/feeds.h.
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 

@@ -1,6 +1,7 @@
 // src/core/audit's logs, tallies, reports and loss notes, called as forward::Forwarder calls them but without the
 // links.
 #include "control/audit/auditor.h"
+#include "control/context.h"
 #include "operator/authority.h"
 #include "tallies/scheme.h"
 
@@ -49,9 +50,9 @@ struct Node final : link::Listener, verdict::Ledger::Listener {
   wire::Self self;
   crypto::Random random;
   Counters counters;
-  link::Links links;
+  link::Neighbors links;
   verdict::Ledger ledger;
-  count::Context context;
+  control::Context context;
   count::PacketLog log;
   count::LossNotes notes;
 };

@@ -8,13 +8,14 @@
 
 #include "control/flood/flooding.h"
 #include "control/ledger/ledger.h"
+#include "control/neighbor/neighbors.h"
 #include "control/routing/route_table.h"
 
 namespace tallymesh {
 
 class ConvictionPoll {
  public:
-  ConvictionPoll(const wire::Self& self, const Clock& clock, Counters& counters, link::Links& links,
+  ConvictionPoll(const wire::Self& self, const Clock& clock, Counters& counters, link::Neighbors& links,
                  routing::Flooding& flooding, routing::RouteTable& table, verdict::Ledger& ledger)
       : self_(self),
         clock_(clock),
@@ -68,7 +69,7 @@ class ConvictionPoll {
   const wire::Self& self_;
   const Clock& clock_;
   Counters& counters_;
-  link::Links& links_;
+  link::Neighbors& links_;
   const routing::Topology& topology_;
   routing::Flooding& flooding_;
   routing::RouteTable& table_;

@@ -4,7 +4,7 @@
 
 #include <deque>
 
-#include "dataplane/link/links.h"
+#include "control/neighbor/neighbors.h"
 #include "router/host.h"
 
 namespace tallymesh {
@@ -13,7 +13,7 @@ class CopyChannel {
  public:
   static constexpr size_t kLargestMessage = 2 << 20;
 
-  CopyChannel(const Clock& clock, link::Links& links, Host& host) : clock_(clock), links_(links), host_(host) {}
+  CopyChannel(const Clock& clock, link::Neighbors& links, Host& host) : clock_(clock), links_(links), host_(host) {}
 
   void open(RouterId neighbor);
   // False if the link is not up, or the neighbour has not taken several earlier ones.
@@ -40,7 +40,7 @@ class CopyChannel {
   void send_piece(const link::Link& link, Peer& peer);
 
   const Clock& clock_;
-  link::Links& links_;
+  link::Neighbors& links_;
   Host& host_;
   std::map<RouterId, Peer> peers_;
   std::set<RouterId> busy_;

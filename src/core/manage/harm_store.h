@@ -5,6 +5,7 @@
 #include <variant>
 
 #include "control/audit/auditor.h"
+#include "control/context.h"
 #include "control/steer/forecast.h"
 #include "dataplane/forward/customers.h"
 #include "wire/status.pb.h"
@@ -57,7 +58,7 @@ class HarmStore {
   bool recall(const pb::Book::Suspicion& suspicion);
   bool recall(const pb::Book::Doubt& doubt);
 
-  const count::Context& context_;
+  const control::Context& context_;
   const audit::Investigation& investigation_;
   const forward::Customers& customers_;
   steer::Steering& steering_;

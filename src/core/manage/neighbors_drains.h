@@ -2,13 +2,13 @@
 #pragma once
 
 #include "control/ledger/ledger.h"
-#include "dataplane/link/links.h"
+#include "control/neighbor/neighbors.h"
 
 namespace tallymesh {
 
 class NeighborsDrains {
  public:
-  NeighborsDrains(const wire::Self& self, const Clock& clock, link::Links& links, verdict::Ledger& ledger)
+  NeighborsDrains(const wire::Self& self, const Clock& clock, link::Neighbors& links, verdict::Ledger& ledger)
       : self_(self), clock_(clock), links_(links), ledger_(ledger) {}
 
   void load(const std::map<std::string, std::string>& stored);
@@ -30,7 +30,7 @@ class NeighborsDrains {
 
   const wire::Self& self_;
   const Clock& clock_;
-  link::Links& links_;
+  link::Neighbors& links_;
   verdict::Ledger& ledger_;
   std::map<RouterId, Kept> kept_;
   std::set<RouterId> unsaved_;

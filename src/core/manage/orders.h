@@ -14,7 +14,7 @@
 
 #include "control/clock/timekeeper.h"
 #include "control/ledger/ledger.h"
-#include "dataplane/link/links.h"
+#include "control/neighbor/neighbors.h"
 
 namespace tallymesh {
 
@@ -56,8 +56,8 @@ class Orders {
     ~Listener() = default;
   };
 
-  Orders(const wire::Self& self, const Clock& clock, Counters& counters, link::Links& links, verdict::Ledger& ledger,
-         Listener& listener)
+  Orders(const wire::Self& self, const Clock& clock, Counters& counters, link::Neighbors& links,
+         verdict::Ledger& ledger, Listener& listener)
       : self_(self), clock_(clock), counters_(counters), links_(links), ledger_(ledger), listener_(listener) {}
 
   void load(const std::map<std::string, std::string>& stored);
@@ -132,7 +132,7 @@ class Orders {
   const wire::Self& self_;
   const Clock& clock_;
   Counters& counters_;
-  link::Links& links_;
+  link::Neighbors& links_;
   verdict::Ledger& ledger_;
   Listener& listener_;
   std::map<Place, Order> latest_;

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "control/audit/admissions.h"
+#include "control/context.h"
 #include "manage/orders.h"
 #include "wire/query.h"
 
@@ -10,7 +11,7 @@ namespace tallymesh {
 
 class QueryAnswers {
  public:
-  QueryAnswers(const count::Context& context, const audit::Admissions& admissions, const Orders& orders)
+  QueryAnswers(const control::Context& context, const audit::Admissions& admissions, const Orders& orders)
       : context_(context), admissions_(admissions), orders_(orders) {}
 
   // Empty if the query is malformed.
@@ -32,7 +33,7 @@ class QueryAnswers {
   std::vector<RouterId> routers_called(const std::string& name);
   void index_names();
 
-  const count::Context& context_;
+  const control::Context& context_;
   const audit::Admissions& admissions_;
   const Orders& orders_;
   std::optional<MapCounts> counted_;

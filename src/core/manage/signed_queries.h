@@ -12,6 +12,7 @@
 #include <list>
 
 #include "base/pacing.h"
+#include "control/context.h"
 #include "manage/query_answers.h"
 
 namespace tallymesh {
@@ -25,7 +26,7 @@ class SignedQueries {
     bool operator==(const Signers&) const = default;
   };
 
-  SignedQueries(count::Context& context, const audit::Admissions& admissions, const Orders& orders,
+  SignedQueries(control::Context& context, const audit::Admissions& admissions, const Orders& orders,
                 std::function<bool()> is_running)
       : context_(context), query_answers_(context, admissions, orders), is_running_(std::move(is_running)) {}
 
@@ -70,7 +71,7 @@ class SignedQueries {
   void send_answer(const Route& route, size_t hop, const pb::Signed& envelope);
   void forget();
 
-  count::Context& context_;
+  control::Context& context_;
   QueryAnswers query_answers_;
   std::function<bool()> is_running_;
   std::list<Round> waiting_;

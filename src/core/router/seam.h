@@ -58,7 +58,7 @@ class Router::Parts::Seam final : Insider {
   }
   bool send_control(RouterId neighbor, Bytes message) override {
     link::Link* link = parts_.links.find(neighbor);
-    return link && link->send_message(message);
+    return link && parts_.links.of(*link).send_message(message);
   }
   void note_loss(const wire::Packet& packet, pb::Statement::Reason reason) override {
     parts_.forwarder.note_loss(packet, metadata_of(packet), static_cast<count::PacketLog::Fate>(reason));

@@ -6,6 +6,7 @@
 #include "base/router_set.h"
 #include "control/audit/loss_judge.h"
 #include "control/audit/penalty.h"
+#include "control/context.h"
 #include "dataplane/count/guaranteed_rates.h"
 #include "dataplane/count/overflows.h"
 
@@ -20,7 +21,7 @@ struct Delays {
 
 class Accounts {
  public:
-  Accounts(count::Context& context, count::SegmentCounters& segment_counters, const count::Overflows& overflows,
+  Accounts(control::Context& context, count::SegmentCounters& segment_counters, const count::Overflows& overflows,
            const count::GuaranteedRates& guarantees, Penalty& penalty)
       : context_(context),
         segment_counters_(segment_counters),
@@ -82,7 +83,7 @@ class Accounts {
     return context_.clock.instant_of_packet_time(count::start_of(interval));
   }
 
-  count::Context& context_;
+  control::Context& context_;
   count::SegmentCounters& segment_counters_;
   const count::Overflows& overflows_;
   const count::GuaranteedRates& guarantees_;

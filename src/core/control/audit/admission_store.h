@@ -4,13 +4,13 @@
 // After a start the authors' certificates come later than they are needed, so each entry has this router's signature.
 #pragma once
 
-#include "dataplane/count/context.h"
+#include "control/context.h"
 
 namespace tallymesh::audit {
 
 class AdmissionStore {
  public:
-  explicit AdmissionStore(count::Context& context) : context_(context) {}
+  explicit AdmissionStore(control::Context& context) : context_(context) {}
 
   // At boot: the entries to apply, in their order.
   std::vector<pb::KeptAdmissions> load(const std::map<std::string, std::string>& stored);
@@ -25,7 +25,7 @@ class AdmissionStore {
   std::string signed_entry(pb::KeptAdmissions kept);
   void note_appended(std::string key, const pb::KeptAdmissions& changes);
 
-  count::Context& context_;
+  control::Context& context_;
   uint64_t serial_ = 0;
   std::vector<std::string> keys_;  // of the appended entries
   size_t appended_ = 0;            // their cost

@@ -90,7 +90,7 @@ void Admissions::admit_backlog() {
 
 // A quarter, so that the figure seldom has to be lowered.
 void Admissions::admit_slowdowns() {
-  const uint64_t slowdown_bps = context_.links.lowest_slowdown_bps();
+  const uint64_t slowdown_bps = context_.neighbors.lowest_slowdown_bps();
   if (slowdown_bps == 0) return;
   const uint64_t mbps = slowdown_bps / kBpsInMbps;
   if (context_.clock.now() >= limited_until_ || mbps < input_limit_mbps_)
@@ -156,7 +156,7 @@ void Admissions::back_overflow_report(RouterId router, RouterId neighbor) {
   if (std::max(peer.holds[router], peer.pleaded[router]) >= held->second->version) return;
   pb::Control message;
   *message.mutable_admissions()->add_admissions() = held->second->envelope;
-  if (context_.links.send(neighbor, message)) peer.pleaded[router] = held->second->version;
+  if (context_.neighbors.send(neighbor, message)) peer.pleaded[router] = held->second->version;
 }
 
 Admissions::Peer& Admissions::peer_on(const link::Link& link) {
@@ -173,7 +173,7 @@ Admissions::Peer& Admissions::peer_on(const link::Link& link) {
 void Admissions::tell(RouterId neighbor, Peer& peer, const Admission& admission, bool is_bulk) {
   const RouterId router = admission.router();
   if (holds(peer.holds, admission)) return;
-  if (is_bulk && router != context_.self.id() && !context_.links.feeds().is_fed(neighbor)) {
+  if (is_bulk && router != context_.self.id() && !context_.neighbors.feeds().is_fed(neighbor)) {
     offers_.offer(neighbor, router);
   } else {
     owe(peer, router);
@@ -381,7 +381,7 @@ void Admissions::serve(const link::Link& link, Peer& peer) {
     *message.mutable_admissions()->add_admissions() = admission.envelope;
   }
   if (bundled.empty()) return void(peer.bundles = Ticker(limits::kAdmissionSpacing));
-  if (!context_.links.send(link.neighbor(), message)) return;
+  if (!context_.neighbors.send(link.neighbor(), message)) return;
   for (const Admission* admission : bundled) {
     peer.holds[admission->router()] = admission->version;
     if (unannounced_.exchange(admission->router(), false) && listener_) listener_->on_announced(admission->id());

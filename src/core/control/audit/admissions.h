@@ -3,7 +3,7 @@
 // Half of a large mesh may have to say so at once, just when CPU is short. So admissions are not records. They exclude
 // nothing and are not sealed, and they take a slow lane: however many there are, a router makes one write and sends one
 // bundle on each link in limits::kAdmissionSpacing. Only an overflow report takes its author's admission along at once.
-// When there are more than a few, bundles go only on feeds (flood/feeds.h), and the other links get offers.
+// When there are more than a few, bundles go only on feeds (neighbor/feeds.h), and the other links get offers.
 // When there are so many that no traffic moves for them, writes and offers take turns of limits::kCrowdedSpacing.
 //
 // An admission names its own end, and of one author's the latest end wins. So none can be taken back, and whichever a
@@ -11,6 +11,7 @@
 #pragma once
 
 #include "control/audit/admission_store.h"
+#include "control/context.h"
 #include "control/flood/offers.h"
 #include "dataplane/count/guaranteed_rates.h"
 #include "dataplane/count/overflows.h"
@@ -47,7 +48,7 @@ class Admissions final : link::Offers::Owner {
     ~Listener() = default;
   };
 
-  Admissions(count::Context& context, const count::Overflows& overflows) : context_(context), overflows_(overflows) {}
+  Admissions(control::Context& context, const count::Overflows& overflows) : context_(context), overflows_(overflows) {}
   void set_listener(Listener& listener) { listener_ = &listener; }
   // At boot.
   void load(const std::map<std::string, std::string>& stored);
@@ -121,7 +122,7 @@ class Admissions final : link::Offers::Owner {
   void serve_all();
   void serve(const link::Link& link, Peer& peer);
 
-  count::Context& context_;
+  control::Context& context_;
   const count::Overflows& overflows_;
   Instant supposed_until_{};
   Instant unknown_until_{};
@@ -141,7 +142,7 @@ class Admissions final : link::Offers::Owner {
   std::map<RouterId, Peer> peers_;
   bool is_any_owed_ = false;  // or a link may have no Peer for its session yet
   uint64_t sessions_seen_ = 0;
-  link::Offers offers_{context_.clock, context_.counters, context_.links, *this, limits::kAdmissionSpacing};
+  link::Offers offers_{context_.clock, context_.counters, context_.neighbors, *this, limits::kAdmissionSpacing};
   TokenBucket few_{0.1, 4};             // that go in full to every neighbour
   std::optional<MeshTime> stored_end_;  // of its own admission on the disk, until the time is known
   Instant cause_lasts_until_{};

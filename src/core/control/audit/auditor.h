@@ -8,13 +8,14 @@
 #include "control/audit/investigation.h"
 #include "control/audit/link_watch.h"
 #include "control/audit/probation_store.h"
+#include "control/context.h"
 #include "dataplane/count/loss_notes.h"
 #include "dataplane/count/received_runs.h"
 
 namespace tallymesh::audit {
 
 struct Auditor {
-  Auditor(count::Context shared, routing::RouteTable& table, count::Observer& observer,
+  Auditor(control::Context shared, routing::RouteTable& table, count::Observer& observer,
           Investigation::Listener& listener)
       : context(std::move(shared)),
         log(context.clock, context.secret, context.trace_age() + limits::kLogSlack),
@@ -94,7 +95,7 @@ struct Auditor {
       declaration.spared = 0b10;
   }
 
-  count::Context context;
+  control::Context context;
   Holdoff holdoff{context.clock, context.random, context.topology, context.ledger};
   Penalty penalty{context.clock, context.links.overload(), context.self.id(),
                   [this](auto&&... verdict) { holdoff.declare(verdict...); }};

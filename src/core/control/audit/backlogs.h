@@ -6,13 +6,13 @@
 
 #include <map>
 
-#include "dataplane/count/context.h"
+#include "control/context.h"
 
 namespace tallymesh::audit {
 
 class Backlogs {
  public:
-  explicit Backlogs(const count::Context& context) : context_(context) {}
+  explicit Backlogs(const control::Context& context) : context_(context) {}
 
   // A summary has been waiting so long for the link to that neighbour.
   void on_waiting(RouterId neighbor, Duration time);
@@ -42,7 +42,7 @@ class Backlogs {
 
   routing::Backlog advertised(RouterId router, RouterId neighbor) const;
 
-  const count::Context& context_;
+  const control::Context& context_;
   std::map<RouterId, Link> links_;
 };
 

@@ -6,14 +6,14 @@
 #include <optional>
 #include <set>
 
+#include "control/context.h"
 #include "control/routing/route_table.h"
-#include "dataplane/count/context.h"
 
 namespace tallymesh::audit {
 
 class CopyTester {
  public:
-  CopyTester(count::Context& context, routing::RouteTable& table) : context_(context), table_(table) {}
+  CopyTester(control::Context& context, routing::RouteTable& table) : context_(context), table_(table) {}
 
   // Begins or widens the copy test for the route's egress. Copies also follow the route itself, until something on
   // it is excluded. `saw_malice`: these victims met with something that no fault can cause.
@@ -77,7 +77,7 @@ class CopyTester {
   void spare_thin_links(const CopyTest& copy_test, routing::Avoid& avoid) const;
   Route join(RouterId from, RouterId through, RouterId to, routing::Avoid avoid) const;
 
-  count::Context& context_;
+  control::Context& context_;
   routing::RouteTable& table_;
   std::map<RouterId, CopyTest> copy_tests_;  // by egress
   std::map<LinkId, TokenBucket> room_;       // in bytes

@@ -297,7 +297,7 @@ void Exchange::send_message(const Summary& summary, size_t position) {
       admissions_.admit_backlog();
     if (is_repeat) return;
   }
-  if (context_.links.send(route[position + 1], outgoing_, line))
+  if (context_.neighbors.send(route[position + 1], outgoing_, line))
     context_.counters.summary_bytes += outgoing_.ByteSizeLong();
 }
 

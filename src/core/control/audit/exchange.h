@@ -19,6 +19,7 @@
 #include "control/audit/backlogs.h"
 #include "control/audit/stalls.h"
 #include "control/audit/withheld_verdicts.h"
+#include "control/context.h"
 #include "control/ledger/summary.h"
 
 namespace tallymesh::audit {
@@ -27,7 +28,7 @@ class Exchange {
  public:
   using Edit = std::function<void(pb::Summary&)>;
 
-  Exchange(count::Context& context, count::SegmentCounters& segment_counters, const count::Overflows& overflows,
+  Exchange(control::Context& context, count::SegmentCounters& segment_counters, const count::Overflows& overflows,
            const count::GuaranteedRates& guarantees, Admissions& admissions, Backlogs& backlogs, const Stalls& stalls,
            Penalty& penalty)
       : context_(context),
@@ -68,7 +69,7 @@ class Exchange {
   void judge(count::Segment& segment, const verdict::Summary& theirs, const pb::Exchange& message);
   OverflowReports overflowed(const Route& route, const verdict::Summary& theirs, const pb::Exchange& message) const;
 
-  count::Context& context_;
+  control::Context& context_;
   count::SegmentCounters& segment_counters_;
   const count::Overflows& overflows_;
   Admissions& admissions_;

@@ -10,6 +10,7 @@
 #include <bitset>
 #include <map>
 
+#include "control/context.h"
 #include "dataplane/count/sent_runs.h"
 
 namespace tallymesh::audit {
@@ -46,7 +47,7 @@ class HarmCounts {
  public:
   using Row = std::tuple<Route, CustomerId, Harm>;
 
-  explicit HarmCounts(const count::Context& context) : context_(context) {}
+  explicit HarmCounts(const control::Context& context) : context_(context) {}
 
   void on_damage(const Route& route, const count::Damage& damage);
   void on_write_off(const Route& route, const count::WriteOff& packet);
@@ -97,7 +98,7 @@ class HarmCounts {
   void heed_verdicts();
   void end_quiet_counts();
 
-  const count::Context& context_;
+  const control::Context& context_;
   std::map<Route, Counts> routes_;
   size_t open_counts_ = 0;
   uint64_t revision_ = 0;

@@ -8,6 +8,7 @@
 
 #include "control/audit/harm_counts.h"
 #include "control/audit/trace_queue.h"
+#include "control/context.h"
 
 namespace tallymesh::audit {
 
@@ -37,7 +38,7 @@ class Investigation final : public count::SentRuns::Listener {
     ~Listener() = default;
   };
 
-  Investigation(count::Context& context, routing::RouteTable& table, Tracer& tracer, Listener& listener,
+  Investigation(control::Context& context, routing::RouteTable& table, Tracer& tracer, Listener& listener,
                 CopyTester& copy_tester)
       : context_(context), table_(table), tracer_(tracer), listener_(listener), copy_tester_(copy_tester) {}
 
@@ -112,7 +113,7 @@ class Investigation final : public count::SentRuns::Listener {
   std::vector<RouterId> suspects_near(const Route& route, size_t hop) const;
   void on_question(const TraceQueue::Question& question);
 
-  count::Context& context_;
+  control::Context& context_;
   routing::RouteTable& table_;
   Tracer& tracer_;
   Listener& listener_;

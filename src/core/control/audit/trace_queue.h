@@ -10,6 +10,7 @@
 
 #include "control/audit/copy_tester.h"
 #include "control/audit/tracer.h"
+#include "control/context.h"
 #include "dataplane/count/sent_runs.h"
 
 namespace tallymesh::audit {
@@ -24,7 +25,7 @@ class TraceQueue {
   };
   using OnQuestion = std::function<void(const Question&)>;
 
-  TraceQueue(count::Context& context, Tracer& tracer, const CopyTester& copy_tester, OnQuestion on_question)
+  TraceQueue(control::Context& context, Tracer& tracer, const CopyTester& copy_tester, OnQuestion on_question)
       : context_(context), tracer_(tracer), copy_tester_(copy_tester), on_question_(std::move(on_question)) {}
 
   // It is traced at once, if nothing else is waiting.
@@ -47,7 +48,7 @@ class TraceQueue {
   void serve();
   void trace(const Route& route, Entry& entry);
 
-  count::Context& context_;
+  control::Context& context_;
   Tracer& tracer_;
   const CopyTester& copy_tester_;
   OnQuestion on_question_;

@@ -175,7 +175,7 @@ void Tracer::pass_on(const Subject& subject, Open open, const pb::Signed* openin
   trace.set_subject(std::string(as_text(subject.bytes)));
   *trace.mutable_statement() = own.envelope;
   *trace.mutable_opening() = opening ? Statement::read(*opening).value_or(own).envelope : own.envelope;
-  if (!context_.links.send(subject.trail[subject.hop + 1], message, {subject.trail.front()})) return conclude(open);
+  if (!context_.neighbors.send(subject.trail[subject.hop + 1], message, {subject.trail.front()})) return conclude(open);
   std::string digest = wire::digest_of(own.envelope);
   open_.emplace(std::move(digest), std::move(open));
 }
@@ -246,7 +246,7 @@ void Tracer::conclude(const Open& open) {
   for (const Statement& statement : std::span(open.statements).subspan(1)) {
     *testimony.add_statements() = statement.envelope;
   }
-  context_.links.send(open.trail[open.hop - 1], message, {open.trail.front()});
+  context_.neighbors.send(open.trail[open.hop - 1], message, {open.trail.front()});
 }
 
 void Tracer::accuse(std::span<const Statement> statements, bool follows_up) {

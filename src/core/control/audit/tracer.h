@@ -8,6 +8,7 @@
 #include "control/audit/judge.h"
 #include "control/audit/penalty.h"
 #include "control/audit/witness.h"
+#include "control/context.h"
 
 namespace tallymesh::audit {
 
@@ -19,7 +20,7 @@ class Tracer {
   using OnLoss = std::function<void(const pb::Statement& own, size_t hop, bool is_contradiction)>;
   using Edit = std::function<void(Bytes subject, pb::Statement&)>;
 
-  Tracer(count::Context& context, const count::PacketLog& log, Penalty& penalty, OnTrouble on_trouble)
+  Tracer(control::Context& context, const count::PacketLog& log, Penalty& penalty, OnTrouble on_trouble)
       : context_(context), log_(log), penalty_(penalty), on_trouble_(std::move(on_trouble)) {}
 
   void set_on_loss(OnLoss on_loss) { on_loss_ = std::move(on_loss); }
@@ -93,7 +94,7 @@ class Tracer {
   void pace(const Open& open, bool has_contradiction);
   void tell_asker(const Open& open, std::span<const std::span<const verdict::Statement>> contradictions);
 
-  count::Context& context_;
+  control::Context& context_;
   const count::PacketLog& log_;
   Penalty& penalty_;
   OnTrouble on_trouble_;

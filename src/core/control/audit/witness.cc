@@ -7,7 +7,7 @@ namespace {
 constexpr Duration kFullBefore = 300ms;
 constexpr Duration kFullAfter = 300ms;
 
-void describe(const count::Context& context, RouterId neighbor, bool blind, pb::Statement::Side& side) {
+void describe(const control::Context& context, RouterId neighbor, bool blind, pb::Statement::Side& side) {
   const link::Link* link = context.links.find(neighbor);
   side.set_router(number(neighbor));
   side.set_boot(link ? static_cast<uint64_t>(link->peer_boot()) : 0);
@@ -27,7 +27,7 @@ void enter(const count::PacketLog::Account& account, pb::Statement& statement) {
   }
 }
 
-bool saw_full(const count::Context& context, const Subject& subject, const verdict::Statement& upstream) {
+bool saw_full(const control::Context& context, const Subject& subject, const verdict::Statement& upstream) {
   const link::Link* link = context.links.find(upstream.signer());
   const MeshTime stamped = wire::nearest(subject.header.time, context.clock.packet_time());
   const Instant dropped = context.clock.instant_of_packet_time(stamped) + upstream.says.age_ms() * 1ms;
@@ -38,7 +38,7 @@ bool saw_full(const count::Context& context, const Subject& subject, const verdi
 }
 
 // Whether the packet may have left under an ACK that could not be checked.
-bool is_in_doubt(const count::Context& context, const Subject& subject, RouterId to) {
+bool is_in_doubt(const control::Context& context, const Subject& subject, RouterId to) {
   const link::Link* link = context.links.find(to);
   const MeshTime stamped = wire::nearest(subject.header.time, context.clock.packet_time());
   return link && link->is_in_doubt(stamped - limits::kLongestLifetime - limits::kLargestSkew);
@@ -58,14 +58,14 @@ std::optional<Subject> Subject::read(pb::Question question, Bytes bytes, RouterI
   return subject;
 }
 
-const link::Session* session_ahead(const count::Context& context, const Subject& subject) {
+const link::Session* session_ahead(const control::Context& context, const Subject& subject) {
   const wire::RouteView& route = subject.header.route;
   const size_t next = subject.question == pb::MISSING ? subject.hop + 1 : route.size() - subject.hop;
   const link::Link* link = next < route.size() ? context.links.find(route[next]) : nullptr;
   return link ? link->session() : nullptr;
 }
 
-pb::Statement testify(const count::Context& context, const count::PacketLog& log, const Subject& subject,
+pb::Statement testify(const control::Context& context, const count::PacketLog& log, const Subject& subject,
                       const verdict::Statement* previous, bool may_be_held) {
   const wire::RouteView& route = subject.header.route;
   const size_t position = subject.question == pb::MISSING ? subject.hop : route.size() - 1 - subject.hop;

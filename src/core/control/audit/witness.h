@@ -2,7 +2,7 @@
 // kept: a statement claims only what the log proves, and says `blind` or `unsure` for the rest.
 #pragma once
 
-#include "dataplane/count/context.h"
+#include "control/context.h"
 #include "dataplane/count/packet_log.h"
 
 namespace tallymesh::audit {
@@ -21,11 +21,11 @@ struct Subject {
 };
 
 // With the router that the packet goes to next, if there is one.
-const link::Session* session_ahead(const count::Context& context, const Subject& subject);
+const link::Session* session_ahead(const control::Context& context, const Subject& subject);
 
 // `previous` is the statement that came with the question, if any. `may_be_held` must be true unless that session is
 // known neither to queue the packet nor to wait for its ACK.
-pb::Statement testify(const count::Context& context, const count::PacketLog& log, const Subject& subject,
+pb::Statement testify(const control::Context& context, const count::PacketLog& log, const Subject& subject,
                       const verdict::Statement* previous, bool may_be_held);
 
 }  // namespace tallymesh::audit

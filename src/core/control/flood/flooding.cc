@@ -27,7 +27,7 @@ bool has_lost_a_link(std::span<const Edge> now, std::span<const Edge> before) {
 
 }  // namespace
 
-Flooding::Flooding(const wire::Self& self, const Clock& clock, Counters& counters, link::Links& links,
+Flooding::Flooding(const wire::Self& self, const Clock& clock, Counters& counters, link::Neighbors& links,
                    Topology& topology, const verdict::ExcludedSet& excluded)
     : self_(self), clock_(clock), counters_(counters), links_(links), topology_(topology), excluded_(excluded) {
   advertise();

@@ -1,6 +1,6 @@
 // Signs this router's advertisement, and spreads everyone's. Advertisements are small and pushed; certificates are
 // large and seldom change, so they are fetched from one neighbour when an advertisement needs them.
-// In bulk, advertisements are pushed only on feeds, and offered on the other links: see flood/feeds.h.
+// In bulk, advertisements are pushed only on feeds, and offered on the other links: see neighbor/feeds.h.
 #pragma once
 
 #include <deque>
@@ -10,6 +10,7 @@
 #include "base/hash_map.h"
 #include "control/flood/offers.h"
 #include "control/ledger/excluded_set.h"
+#include "control/neighbor/neighbors.h"
 #include "control/routing/topology.h"
 #include "wire/roster.h"
 
@@ -17,7 +18,7 @@ namespace tallymesh::routing {
 
 class Flooding final : link::Offers::Owner {
  public:
-  Flooding(const wire::Self& self, const Clock& clock, Counters& counters, link::Links& links, Topology& topology,
+  Flooding(const wire::Self& self, const Clock& clock, Counters& counters, link::Neighbors& links, Topology& topology,
            const verdict::ExcludedSet& excluded);
 
   void set_roster(std::shared_ptr<const wire::Roster> roster) { roster_ = std::move(roster); }
@@ -123,7 +124,7 @@ class Flooding final : link::Offers::Owner {
   const wire::Self& self_;
   const Clock& clock_;
   Counters& counters_;
-  link::Links& links_;
+  link::Neighbors& links_;
   Topology& topology_;
   const verdict::ExcludedSet& excluded_;
 

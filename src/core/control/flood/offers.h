@@ -10,7 +10,7 @@
 #include <map>
 
 #include "base/router_set.h"
-#include "dataplane/link/links.h"
+#include "control/neighbor/neighbors.h"
 
 namespace tallymesh::link {
 
@@ -35,7 +35,7 @@ class Offers {
     ~Owner() = default;
   };
 
-  Offers(const Clock& clock, Counters& counters, Links& links, Owner& owner, Duration turn)
+  Offers(const Clock& clock, Counters& counters, Neighbors& links, Owner& owner, Duration turn)
       : clock_(clock), counters_(counters), links_(links), owner_(owner), control_queue_(turn) {}
 
   void open(RouterId neighbor) { peers_.erase(neighbor); }
@@ -90,7 +90,7 @@ class Offers {
 
   const Clock& clock_;
   Counters& counters_;
-  Links& links_;
+  Neighbors& links_;
   Owner& owner_;
   Ticker control_queue_;
   bool may_have_work_ = false;  // at a turn. In a mesh at rest there is none

@@ -53,7 +53,7 @@ void ControlReader::poll() {
     link::Link& link = *all[next_reader_++ % all.size()];
     if (link.is_asleep()) continue;
     while (link.session() && link.session()->stream().has_unread() && work < kWorkPerPoll &&
-           link.work().has_room(clock_.now())) {
+           links_.of(link).work().has_room(clock_.now())) {
       const auto taken = take_next(link);
       if (!taken) break;
       work += *taken;
@@ -63,26 +63,28 @@ void ControlReader::poll() {
 
 // Returns the work that it took, or nothing if more of the message must come first.
 std::optional<double> ControlReader::take_next(link::Link& link) {
+  link::Neighbor& neighbor = links_.of(link);
   link::Stream& stream = link.session()->stream();
   const auto heading = stream.next();
   if (!heading) return std::nullopt;
   const wire::ControlKind kind = wire::kind_of(heading->start);
   const bool is_too_large = heading->size > wire::largest_size(kind);
-  if (is_too_large || !link.awaited().admits(kind)) {
+  if (is_too_large || !neighbor.awaited().admits(kind)) {
     stream.skip();
     counters_.count(is_too_large ? Reject::kMalformed : Reject::kUnexpected);
-    link.work().spend(kWorkPerMessage);
+    neighbor.work().spend(kWorkPerMessage);
     if (is_too_large || is_its_own_doing(kind)) on_waste(link);
     return kWorkPerMessage;
   }
   const auto bytes = stream.read();
   if (!bytes) return std::nullopt;
-  link.awaited().on_read(kind);
+  neighbor.awaited().on_read(kind);
   return read(link, *bytes);
 }
 
 // Returns the work that it took.
 double ControlReader::read(link::Link& link, Bytes bytes) {
+  link::Neighbor& neighbor = links_.of(link);
   const uint64_t before = public_key_work();
   const bool may_be_true = may_rest_on_a_later_key(link, wire::kind_of(bytes), clock_.now());
   const uint64_t faults = faults_in(counters_, may_be_true);
@@ -94,11 +96,11 @@ double ControlReader::read(link::Link& link, Bytes bytes) {
   if (!wire::parse_control(message, bytes) || (message.has_exchange() && !wire::unpack(*message.mutable_exchange()))) {
     message.Clear();
     counters_.count(Reject::kMalformed);
-  } else if (message.has_record() && !link.session()->shown_by_it().restore(*message.mutable_record())) {
+  } else if (message.has_record() && !neighbor.shown_by_it().restore(*message.mutable_record())) {
     counters_.count(Reject::kMalformed);
   } else {
     if (message.has_record()) {
-      link.session()->shown_by_it().note(message.record());
+      neighbor.shown_by_it().note(message.record());
       largest = std::max(largest, message.ByteSizeLong());
     }
     asker_pays = dispatch_(link.neighbor(), message);
@@ -108,7 +110,7 @@ double ControlReader::read(link::Link& link, Bytes bytes) {
   const double parsing = kWorkPerByte * static_cast<double>(largest);
   const double handling =
       kWorkPerMessage + (message.has_record() ? kWorkPerRecord + kRecordByteWeight * parsing : parsing);
-  link.work().spend(handling + (asker_pays ? 0 : signatures));
+  neighbor.work().spend(handling + (asker_pays ? 0 : signatures));
   const bool is_its_fault = faults_in(counters_, may_be_true) > faults && is_its_own_doing(message.kind_case());
   if (is_its_fault || is_advertisement_of(link.neighbor(), message)) on_waste(link);
   return handling + signatures;

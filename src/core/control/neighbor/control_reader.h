@@ -3,7 +3,7 @@
 // is skipped at its first bytes.
 #pragma once
 
-#include "dataplane/link/links.h"
+#include "control/neighbor/neighbors.h"
 
 namespace tallymesh {
 
@@ -14,7 +14,7 @@ class ControlReader {
 
   using OnFlooder = std::function<void(RouterId)>;
 
-  ControlReader(link::Links& links, const Clock& clock, Counters& counters, Dispatch dispatch, OnFlooder on_flooder)
+  ControlReader(link::Neighbors& links, const Clock& clock, Counters& counters, Dispatch dispatch, OnFlooder on_flooder)
       : links_(links),
         clock_(clock),
         counters_(counters),
@@ -28,7 +28,7 @@ class ControlReader {
   double read(link::Link& link, Bytes bytes);
   void on_waste(link::Link& link);
 
-  link::Links& links_;
+  link::Neighbors& links_;
   const Clock& clock_;
   Counters& counters_;
   Dispatch dispatch_;

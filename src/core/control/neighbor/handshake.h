@@ -10,15 +10,6 @@
 
 namespace tallymesh::link {
 
-struct SessionKeys {
-  crypto::NoiseKK::Keys keys;
-  Incarnation peer;
-  bool is_renewal = false;     // of the session that both ends have; else they open a new one
-  bool peer_has_them = false;  // if not, it gets them with our answer, which may be lost
-  size_t peer_accepts = 0;     // the largest datagram
-  wire::FeatureSet peer_features = 0;
-};
-
 // Why there is no session, going by what last came in the neighbour's name. Anyone can send that, so it is only a hint.
 enum class Obstacle : uint8_t { kSilence, kOtherVersion, kOtherOperator, kDeadKey, kWrongKey, kOtherSize, kUnanswered };
 std::string_view describe(Obstacle obstacle);

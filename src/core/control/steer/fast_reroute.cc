@@ -19,7 +19,7 @@ constexpr routing::Penalty kSilent = routing::kShared / 16;  // more than any le
 
 }  // namespace
 
-FastReroute::FastReroute(const count::Context& context, routing::RouteTable& table, steer::Steering& steering,
+FastReroute::FastReroute(const control::Context& context, routing::RouteTable& table, steer::Steering& steering,
                          const count::SentRuns& tallies, const RouteFilter& filter, RecentPackets& recent, size_t mtu,
                          Handover::Send send)
     : clock_(context.clock),

@@ -10,6 +10,7 @@
 #include <bitset>
 
 #include "base/pacing.h"
+#include "control/context.h"
 #include "control/routing/route_table.h"
 #include "control/steer/handover.h"
 #include "control/steer/steering.h"
@@ -20,7 +21,7 @@ namespace tallymesh::forward {
 
 class FastReroute {
  public:
-  FastReroute(const count::Context& context, routing::RouteTable& table, steer::Steering& steering,
+  FastReroute(const control::Context& context, routing::RouteTable& table, steer::Steering& steering,
               const count::SentRuns& tallies, const RouteFilter& filter, RecentPackets& recent, size_t mtu,
               Handover::Send send);
 

@@ -5,7 +5,7 @@
 
 #include "control/ledger/ledger.h"
 #include "control/ledger/record_pieces.h"
-#include "dataplane/link/links.h"
+#include "control/neighbor/neighbors.h"
 
 namespace tallymesh::verdict {
 
@@ -14,7 +14,7 @@ class LedgerSync {
   // Called as a new record first goes onto a link.
   using OnAnnounced = std::function<void(const std::string& id)>;
 
-  LedgerSync(Ledger& ledger, link::Links& links, const Clock& clock, Counters& counters, OnAnnounced on_announced)
+  LedgerSync(Ledger& ledger, link::Neighbors& links, const Clock& clock, Counters& counters, OnAnnounced on_announced)
       : ledger_(ledger), links_(links), clock_(clock), counters_(counters), on_announced_(std::move(on_announced)) {}
 
   // For a record that is sent whole: another form of it, if a neighbour might not believe the stored one.
@@ -126,7 +126,7 @@ class LedgerSync {
   void serve(link::Link& link, Peer& peer);
 
   Ledger& ledger_;
-  link::Links& links_;
+  link::Neighbors& links_;
   const Clock& clock_;
   Counters& counters_;
   OnAnnounced on_announced_;

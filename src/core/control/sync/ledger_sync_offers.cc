@@ -1,6 +1,6 @@
 // How large findings travel. With f = 20 one has 8 kB, and a router would get it once over each of its links. So it is
-// sent on feeds (flood/feeds.h), and on other links only its key and epoch. Unlike an advertisement it is asked for at
-// once, as epochs agree only if it crosses the mesh in time.
+// sent on feeds (neighbor/feeds.h), and on other links only its key and epoch. Unlike an advertisement it is asked for
+// at once, as epochs agree only if it crosses the mesh in time.
 //
 // Feeds alone are slow, as few of them lead away from the author. So a finding of middling size also goes on other
 // links, drawn by lot: of the many neighbours that learn of it together, nearly always one sends it unasked.

@@ -120,7 +120,7 @@ bool Readiness::has_heard_enough() {
   if (has_waiting_finding_ && !has_waited(limits::kDelta * 1s) && !has_every_certificate()) return false;
   if (synced == links_.all().size() || synced > self_.certificate.max_compromised) return true;
   if (has_waiting_finding_ && !has_waited(limits::kDelta * 1s)) return false;
-  const size_t answered = std::ranges::count_if(links_.all(), &link::Link::has_answered);
+  const size_t answered = links_.count_answered();
   return synced > 0 && has_waited(answered > synced ? kWaitForSlowNeighbors : kWaitForSilentNeighbors);
 }
 

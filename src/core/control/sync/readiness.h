@@ -6,6 +6,7 @@
 #include "base/pacing.h"
 #include "control/clock/time_source.h"
 #include "control/clock/timekeeper.h"
+#include "control/neighbor/neighbors.h"
 #include "control/routing/topology.h"
 #include "control/sync/flooding_lag.h"
 #include "control/sync/history.h"
@@ -18,7 +19,7 @@ class Readiness {
  public:
   // `on_step` is called when the clock has been stepped or the machine restored. `is_afresh` if every link is closed,
   // as packet time has moved too.
-  Readiness(const wire::Self& self, Clock& clock, link::Links& links, link::Timekeeper& timekeeper,
+  Readiness(const wire::Self& self, Clock& clock, link::Neighbors& links, link::Timekeeper& timekeeper,
             verdict::Ledger& ledger, verdict::LedgerSync& ledger_sync, routing::Flooding& flooding,
             const routing::Topology& topology, EventWriter& event_writer,
             std::function<void(bool is_afresh, link::Step)> on_step)
@@ -82,7 +83,7 @@ class Readiness {
 
   const wire::Self& self_;
   Clock& clock_;
-  link::Links& links_;
+  link::Neighbors& links_;
   link::Timekeeper& timekeeper_;
   verdict::Ledger& ledger_;
   verdict::Epochs& epochs_;

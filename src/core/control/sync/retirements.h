@@ -5,13 +5,13 @@
 // with it, and no more.
 #pragma once
 
-#include "dataplane/link/links.h"
+#include "control/neighbor/neighbors.h"
 
 namespace tallymesh {
 
 class Retirements {
  public:
-  Retirements(const wire::Self& self, link::Links& links) : self_(self), links_(links) {}
+  Retirements(const wire::Self& self, link::Neighbors& links) : self_(self), links_(links) {}
 
   void open(RouterId neighbor) { owed_.insert(neighbor); }
   // When operator.pub has been read again.
@@ -25,7 +25,7 @@ class Retirements {
   bool tell(RouterId neighbor);
 
   const wire::Self& self_;
-  link::Links& links_;
+  link::Neighbors& links_;
   std::optional<crypto::PublicKey> retired_;
   std::string signature_;    // of that key
   std::set<RouterId> owed_;  // in their present sessions

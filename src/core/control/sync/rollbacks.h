@@ -7,13 +7,13 @@
 
 #include <map>
 
-#include "dataplane/link/links.h"
+#include "control/neighbor/neighbors.h"
 
 namespace tallymesh {
 
 class Rollbacks {
  public:
-  Rollbacks(const wire::Self& self, const Clock& clock, link::Links& links)
+  Rollbacks(const wire::Self& self, const Clock& clock, link::Neighbors& links)
       : self_(self), clock_(clock), links_(links) {}
 
   // We have noticed it, in a session with that boot of the neighbour.
@@ -33,7 +33,7 @@ class Rollbacks {
 
   const wire::Self& self_;
   const Clock& clock_;
-  link::Links& links_;
+  link::Neighbors& links_;
   std::map<RouterId, Word> heard_;
   std::map<RouterId, Word> owed_;
 };

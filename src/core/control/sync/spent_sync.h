@@ -1,20 +1,20 @@
 // Gathers the proof of spent epochs while all is well, and shows it to neighbours once a clock has gone back.
 // In each round a router signs one attestation, and takes and passes on the first 2f + 1 that it meets, so that f + 1
 // are of correct routers. That is all that it checks and sends, however large the mesh is.
-// They go only on feeds (flood/feeds.h), and to a neighbour that says that its feeders have brought too few.
+// They go only on feeds (neighbor/feeds.h), and to a neighbour that says that its feeders have brought too few.
 #pragma once
 
 #include <set>
 
 #include "control/ledger/ledger.h"
 #include "control/ledger/spent_proof.h"
-#include "dataplane/link/links.h"
+#include "control/neighbor/neighbors.h"
 
 namespace tallymesh::verdict {
 
 class SpentSync {
  public:
-  SpentSync(const wire::Self& self, const Clock& clock, Counters& counters, link::Links& links, Ledger& ledger)
+  SpentSync(const wire::Self& self, const Clock& clock, Counters& counters, link::Neighbors& links, Ledger& ledger)
       : self_(self), clock_(clock), counters_(counters), links_(links), ledger_(ledger) {}
 
   // After the ledger's.
@@ -41,7 +41,7 @@ class SpentSync {
   const wire::Self& self_;
   const Clock& clock_;
   Counters& counters_;
-  link::Links& links_;
+  link::Neighbors& links_;
   Ledger& ledger_;
   SpentProof proof_;
   std::map<uint32_t, SpentProof::Attestations> gathered_;  // by round: this one, and the next if it is near

@@ -2,13 +2,15 @@
 // pause: the other end may have given it up long ago. An answer to a new question does, and needs no clock.
 #pragma once
 
+#include "control/neighbor/neighbors.h"
 #include "control/sync/ledger_sync.h"
 
 namespace tallymesh {
 
 class SyncBarrier {
  public:
-  SyncBarrier(const Clock& clock, link::Links& links, const verdict::Ledger& ledger, const verdict::LedgerSync& sync)
+  SyncBarrier(const Clock& clock, link::Neighbors& links, const verdict::Ledger& ledger,
+              const verdict::LedgerSync& sync)
       : clock_(clock), links_(links), ledger_(ledger), sync_(sync) {}
 
   // The number of a call that has yet to begin.
@@ -40,7 +42,7 @@ class SyncBarrier {
   bool has_heard_enough();
 
   const Clock& clock_;
-  link::Links& links_;
+  link::Neighbors& links_;
   const verdict::Ledger& ledger_;
   const verdict::LedgerSync& sync_;
   std::map<RouterId, Peer> peers_;

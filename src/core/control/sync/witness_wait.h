@@ -4,6 +4,7 @@
 // until `tally resume`. Meanwhile it is catching up, and routes round the accused.
 #pragma once
 
+#include "control/context.h"
 #include "manage/event_writer.h"
 #include "manage/signed_queries.h"
 
@@ -11,7 +12,7 @@ namespace tallymesh {
 
 class WitnessWait {
  public:
-  WitnessWait(count::Context& context, SignedQueries& signed_query, EventWriter& event_writer)
+  WitnessWait(control::Context& context, SignedQueries& signed_query, EventWriter& event_writer)
       : context_(context), ledger_(context.ledger), signed_queries_(signed_query), event_writer_(event_writer) {}
 
   // Once the ledger has loaded.
@@ -41,7 +42,7 @@ class WitnessWait {
   void count_vouchers(const verdict::Record& finding, Case& open) const;
   void raise_alarm(const verdict::Record& finding);
 
-  count::Context& context_;
+  control::Context& context_;
   verdict::Ledger& ledger_;
   SignedQueries& signed_queries_;
   EventWriter& event_writer_;

@@ -1,10 +1,8 @@
-// What the parts of the audit share: who we are, the time, and the keys that we hold with other routers.
+// What the parts of a worker share: who we are, the time, the table, and the keys that we hold with other routers.
 #pragma once
 
 #include "base/clock.h"
-#include "control/ledger/ledger.h"
-#include "control/ledger/statement.h"
-#include "control/routing/topology.h"
+#include "boundary/table.h"
 #include "dataplane/count/certified_links.h"
 #include "dataplane/count/keyring.h"
 #include "dataplane/link/links.h"
@@ -17,13 +15,12 @@ struct Context {
   crypto::Random& random;
   Counters& counters;
   link::Links& links;
-  const routing::Topology& topology;
-  verdict::Ledger& ledger;
+  boundary::Table table;
+  Keyring keys;
   Duration interval;
-  bool summaries_only = false;  // as in RouterConfig
-  Keyring keys{self, clock, topology};
+  bool summaries_only = false;              // as in RouterConfig
   crypto::Secret secret = random.secret();  // for hashes that never leave this router
-  mutable CertifiedLinks certified{topology};
+  mutable CertifiedLinks certified{table.map};
 
   // For how long a route header is worth asking about.
   Duration trace_age() const { return interval + limits::kTraceAge; }
@@ -36,7 +33,7 @@ struct Context {
   // The far end of our own link cannot talk us out of what we see ourselves.
   bool is_steady_since(RouterId a, RouterId b, Instant since) const {
     const link::Link* own = a == self.id() ? links.find(b) : nullptr;
-    return (own && own->was_up_since(since)) || topology.is_steady_since(a, b, since);
+    return (own && own->was_up_since(since)) || table.map.is_steady_since(a, b, since);
   }
 
   // Why no correct router forwards on this route, if none does. It follows from signed records alone, so routers differ
@@ -45,10 +42,10 @@ struct Context {
     const auto is_bad = [&](RouterId a, RouterId b) {
       if (std::ranges::count(route, a) > 1) return true;
       return !certified.has(a, b) &&
-             !(topology.was_certified_since(a, b, since) && topology.was_certified_since(b, a, since));
+             !(table.map.was_certified_since(a, b, since) && table.map.was_certified_since(b, a, since));
     };
     if (any_hop(route, is_bad)) return Drop::kBadRoute;
-    return ledger.excluded().bars(route) ? std::optional(Drop::kBarred) : std::nullopt;
+    return table.verdicts.bars(route) ? std::optional(Drop::kBarred) : std::nullopt;
   }
 
   // A certificate that came before this has reached every router.
@@ -58,8 +55,8 @@ struct Context {
   // operator can add one, so that bounds the credit.
   bool is_newly_certified(const Route& route) const {
     const Instant since = known_to_all();
-    return topology.has_any_new_certificate(since) &&
-           any_hop(route, [&](RouterId a, RouterId b) { return topology.is_new_link(a, b, since); });
+    return table.map.has_any_new_certificate(since) &&
+           any_hop(route, [&](RouterId a, RouterId b) { return table.map.is_new_link(a, b, since); });
   }
 };
 

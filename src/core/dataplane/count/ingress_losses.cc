@@ -10,7 +10,7 @@ Duration SentRuns::flight_time(const Route& route) const {
   Duration flight = run ? run->queueing / 2 : 0s;
   if (run && run->round_trip) return flight + *run->round_trip / 2;
   for (size_t at = 1; at < route.size(); ++at)
-    flight += routing::wire_time(context_.topology, route[at - 1], route[at]) + limits::kQueueTarget;
+    flight += routing::wire_time(context_.table.map, route[at - 1], route[at]) + limits::kQueueTarget;
   return flight;
 }
 
@@ -46,7 +46,7 @@ void SentRuns::count_loss_with_route(Run& run, uint32_t sequence, bool is_report
 void SentRuns::count_abandoned(Run& run) {
   if (run.pending.empty()) return;
   if (run.egress_boot == boot_of(run.route.back()) && !was_broken(run.route, run.pending.front()) &&
-      !context_.ledger.excluded().worst_in(run.route))
+      !context_.table.verdicts.worst_in(run.route))
     return;
   for (uint32_t sequence = run.first; sequence < run.next(); ++sequence) {
     if (!run[sequence].settled) count_loss_with_route(run, sequence, /*is_reported=*/false);

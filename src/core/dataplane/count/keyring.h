@@ -4,14 +4,16 @@
 
 #include "base/clock.h"
 #include "boundary/map.h"
+#include "boundary/questions.h"
 #include "wire/pair_key.h"
 
 namespace tallymesh::count {
 
 class Keyring {
  public:
-  Keyring(const wire::Self& self, const Clock& clock, const routing::Map& topology)
-      : self_(self), clock_(clock), topology_(topology) {}
+  Keyring(const wire::Self& self, const Clock& clock, const routing::Map& topology,
+          boundary::SharedSecret shared_secret)
+      : self_(self), clock_(clock), topology_(topology), shared_secret_(std::move(shared_secret)) {}
 
   // Null if the router's certificate has not come yet.
   const wire::PairKey* key_for(RouterId router) {
@@ -79,13 +81,14 @@ class Keyring {
   void renew(Entry& entry, RouterId router) const {
     const auto& certificate = topology_.node(router).certificate;
     if (!certificate || std::exchange(entry.next_serial, certificate->serial + 1) == certificate->serial + 1) return;
-    const auto shared = self_.key.shared_with(certificate->exchange_key);
+    const auto shared = shared_secret_(*certificate);
     entry.key = shared ? std::make_unique<wire::PairKey>(*shared) : nullptr;
   }
   const wire::Self& self_;
   const Clock& clock_;
   const routing::Map& topology_;
   std::vector<Entry> entries_;
+  boundary::SharedSecret shared_secret_;
   size_t next_ = 0;
   size_t unprepared_ = 0;  // routers still to be looked at, since a certificate last came
   uint64_t certificates_seen_ = 0;

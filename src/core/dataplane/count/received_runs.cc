@@ -83,7 +83,7 @@ ReceivedRuns::Run& ReceivedRuns::open(const wire::RouteHeader& header) {
   index_[Key{header.route.ingress(), header.run}] = runs_.size();
   const auto unknown = wire::header_time(context_.clock.packet_time() - context_.trace_age());
   const Route route = header.route.copy();
-  const Duration extra = routing::extra_time(context_.topology, route);
+  const Duration extra = routing::extra_time(context_.table.map, route);
   return runs_.emplace_back(Run{.last_header = unknown,
                                 .least_age = first_measure(route, extra),
                                 .extra = extra,
@@ -143,7 +143,7 @@ void ReceivedRuns::on_gap(Run& run, uint32_t until) {
 // a longer route unless it is to escape a delay. A link that has come up since may mean that a clock was set anew.
 Duration ReceivedRuns::first_measure(const Route& route, Duration extra) {
   const Ingress& ingress = ingresses_[route.front()];
-  const auto is_new = [&](RouterId a, RouterId b) { return !context_.topology.was_up_since(a, b, ingress.measured); };
+  const auto is_new = [&](RouterId a, RouterId b) { return !context_.table.map.was_up_since(a, b, ingress.measured); };
   if (any_hop(route, is_new)) return limits::kLifetime + extra;
   const Instant now = context_.clock.now();
   const bool is_escape = ingress.held_up > now - limits::kRunIdle;

@@ -102,7 +102,7 @@ SegmentCounters::Arrival SegmentCounters::count_by_dates(const wire::Packet& pac
   const wire::RouteView& route = packet.header.route;
   const link::Overload& overload = context_.links.overload();
   const auto is_late = [&](size_t links, Duration age) {
-    return age > limits::kLifetime && age > time_to_cross(context_.topology, route, position, links);
+    return age > limits::kLifetime && age > time_to_cross(context_.table.map, route, position, links);
   };
   const Duration step = overload.is_input_stale() ? limits::kHopLifetime : 0s;
   bool is_on_time = !is_late(1, read(packet, metadata.dates[0]).age - step);
@@ -199,7 +199,7 @@ template <int kStep>
 
 bool SegmentCounters::has_room(Segment& segment, Interval interval) const {
   const bool hoards =
-      segment.entries.size() >= limits::kUsualEntries && !routing::is_up(context_.topology, segment.route);
+      segment.entries.size() >= limits::kUsualEntries && !routing::is_up(context_.table.map, segment.route);
   return (entries_ < room_.entries && !hoards) || !segment.entries_in({interval, interval + 1}).empty();
 }
 

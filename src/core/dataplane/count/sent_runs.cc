@@ -48,12 +48,12 @@ SentRuns::Run& SentRuns::run_for(const Route& route, const Sender& sender, RunHi
     run = {.egress_boot = boot_of(route.back()),
            .id = run_id_for(sender, next_run_++),
            .route = route,
-           .extra = 2 * routing::extra_time(context_.topology, route)};
+           .extra = 2 * routing::extra_time(context_.table.map, route)};
   return run;
 }
 
 BootId SentRuns::boot_of(RouterId egress) const {
-  const BootId advertised = context_.topology.node(egress).boot;
+  const BootId advertised = context_.table.map.node(egress).boot;
   const auto reported = reported_boots_.find(egress);
   return reported != reported_boots_.end() && reported->second.advertised == advertised ? reported->second.boot
                                                                                         : advertised;
@@ -62,7 +62,7 @@ BootId SentRuns::boot_of(RouterId egress) const {
 // No report on them will come, and nobody on their routes is at fault.
 void SentRuns::end_runs_to_earlier_boots() {
   notice_failures();
-  seen_boots_ = context_.topology.boots_seen();
+  seen_boots_ = context_.table.map.boots_seen();
   for (size_t index = runs_.size(); index-- > 0;) {
     if (runs_[index].egress_boot != boot_of(runs_[index].route.back())) close(index);
   }
@@ -82,7 +82,7 @@ SentRuns::Run* SentRuns::find(const Route& route, wire::RunId id) {
 }
 
 BootId SentRuns::stamp(Buffer& frame, const Route& route, const Sender& sender, RunHint& hint) {
-  if (seen_boots_ != context_.topology.boots_seen()) end_runs_to_earlier_boots();
+  if (seen_boots_ != context_.table.map.boots_seen()) end_runs_to_earlier_boots();
   Run& run = run_for(route, sender, hint);
   const wire::HeaderTime time = wire::header_time(context_.clock.packet_time());
   wire::RouteHeader::put(frame, route, run.id, run.next(), time, sender.ecn_capable, sender.rank);
@@ -115,7 +115,7 @@ void SentRuns::on_report(wire::Report report) {
   Run& run = *found;
   // The runs end at each change, so no report of an earlier boot can be played again to undo one.
   if (const BootId boot = report.anomalies.boot; boot != BootId{} && boot != run.egress_boot) {
-    reported_boots_[run.route.back()] = {boot, context_.topology.node(run.route.back()).boot};
+    reported_boots_[run.route.back()] = {boot, context_.table.map.node(run.route.back()).boot};
     return end_runs_to_earlier_boots();
   }
   if (run.readings < 0) return context_.counters.count(Reject::kOverBudget);
@@ -212,7 +212,7 @@ void SentRuns::weigh_order(const Run& run, const wire::Anomalies& anomalies, std
   if (anomalies.delay <= limits::kSlow) return;
   const auto is_busy = [&](const wire::Note& note) {
     return (note.load.recent > 0 || !note.dropped.empty()) && note.position + 1U < run.route.size() &&
-           routing::capacity_of(context_.topology, run.route[note.position], run.route[note.position + 1]) > 0;
+           routing::capacity_of(context_.table.map, run.route[note.position], run.route[note.position + 1]) > 0;
   };
   std::bitset<wire::kMaxRoute> busy;
   for (const wire::Note& note : notes) busy[note.position] = is_busy(note);
@@ -237,7 +237,7 @@ Ranges SentRuns::take_unvouched(const Run& run, std::span<wire::Note> notes) con
     const auto far_end = std::ranges::find(notes, note.position + 1, &wire::Note::position);
     const bool is_vouched =
         far_end != notes.end() && far_end->carried >= std::min<Duration>(busy / 2, 2s) &&
-        routing::capacity_of(context_.topology, run.route[note.position], run.route[far_end->position]) > 0;
+        routing::capacity_of(context_.table.map, run.route[note.position], run.route[far_end->position]) > 0;
     if (is_vouched) continue;
     for (const auto& range : std::exchange(note.dropped, {})) unvouched.add(range.from, range.to);
   }
@@ -248,7 +248,7 @@ void SentRuns::settle_missing(Run& run, const Damage& loss) {
   const uint32_t sequence = loss.sequence;
   const bool is_altered = loss.kind == Damage::Kind::kAltered;
   // On a route that has been found to hold a liar, a failed link explains nothing.
-  if (!is_altered && was_broken(run.route, run[sequence]) && !context_.ledger.excluded().bars(run.route)) {
+  if (!is_altered && was_broken(run.route, run[sequence]) && !context_.table.verdicts.bars(run.route)) {
     ++run.totals.noted;
     return settle_written_off(run, sequence, loss.is_reported);
   }
@@ -340,7 +340,7 @@ void SentRuns::finish_settling(Run& run) {
 // thin to be owed one share a few probes, the one with most at stake first: their cost does not grow with the mesh.
 std::vector<std::pair<Route, Sender>> SentRuns::poll() {
   const Instant now = context_.clock.now();
-  if (seen_boots_ != context_.topology.boots_seen()) end_runs_to_earlier_boots();
+  if (seen_boots_ != context_.table.map.boots_seen()) end_runs_to_earlier_boots();
   notice_failures();
   const bool has_thin_probe = thin_probes_.due(now);
   std::vector<std::pair<Route, Sender>> probes;
@@ -352,7 +352,7 @@ std::vector<std::pair<Route, Sender>> SentRuns::poll() {
     checks_[index] = now + (is_calm(run) ? limits::kReportSlack : limits::kReportSlack / 4);
     if (has_thin_probe && !run.pending.empty() &&
         now - run.last_real > limits::kLifetime + limits::kReportSlack + run.extra &&
-        context_.ledger.excluded().bars(run.route))
+        context_.table.verdicts.bars(run.route))
       write_off_pending(run);
     if (run.probe) {
       const Duration patience = limits::kLifetime + limits::kReportSlack + run.queueing + run.extra;
@@ -393,11 +393,11 @@ bool SentRuns::has_waited(const Run& run) const {
 
 // At once: the report on what was lost cannot come back over a link that is down.
 void SentRuns::notice_failures() {
-  if (std::exchange(seen_revision_, context_.topology.revision()) == context_.topology.revision()) return;
+  if (std::exchange(seen_revision_, context_.table.map.revision()) == context_.table.map.revision()) return;
   const auto has_failed = [&, seen = last_failure_](RouterId a, RouterId b) {
-    const Instant failed = context_.topology.failed_at(a, b);
+    const Instant failed = context_.table.map.failed_at(a, b);
     last_failure_ = std::max(last_failure_, failed);
-    return failed > seen && !context_.topology.is_up(a, b);
+    return failed > seen && !context_.table.map.is_up(a, b);
   };
   for (const Run& run : runs_) {
     if (!run.was_in_use_at(context_.clock.now())) continue;
@@ -410,7 +410,7 @@ std::optional<uint32_t> SentRuns::overdue_in(Run& run) const {
   if (run.pending.size() < limits::kThinRun) return std::nullopt;
   if (run.pending.size() < limits::kReportPackets && context_.clock.packet_time() < run.unowed_until)
     return std::nullopt;
-  const wire::Certificate* egress = context_.topology.certificate(run.route.back());
+  const wire::Certificate* egress = context_.table.map.certificate(run.route.back());
   const Duration interval = wire::report_interval(context_.interval, egress ? egress->mesh_size : 0, run.id);
   run.unowed_until =
       wire::nearest(run.pending.front().time, context_.clock.packet_time()) + interval + limits::kReportSlack;
@@ -434,7 +434,7 @@ std::pair<Route, Sender> SentRuns::mark(Run& run) {
 void SentRuns::give_up(Run& run, uint32_t through) {
   run.probe.reset();
   if (run.pending.empty()) return;
-  const bool is_explained = was_broken(run.route, run.pending.front()) || context_.ledger.excluded().bars(run.route);
+  const bool is_explained = was_broken(run.route, run.pending.front()) || context_.table.verdicts.bars(run.route);
   for (uint32_t sequence = run.first; sequence < std::min(through + 1, run.next()); ++sequence) {
     if (run[sequence].settled) continue;
     run.totals.noted += is_explained;
@@ -456,8 +456,8 @@ std::optional<size_t> SentRuns::broken_hop(const Route& route, const Sent& sent)
   const Instant since = context_.clock.now() - age_of(sent);
   return find_hop(route, [&](RouterId a, RouterId b) {
     if (!context_.is_steady_since(a, b, since)) return true;
-    if (!context_.topology.edge(a, b)) return false;
-    const auto [changed, failed] = context_.topology.times_of(a, b);
+    if (!context_.table.map.edge(a, b)) return false;
+    const auto [changed, failed] = context_.table.map.times_of(a, b);
     return changed > since && failed <= changed - limits::kFirstHoldDown;
   });
 }
@@ -465,7 +465,7 @@ std::optional<size_t> SentRuns::broken_hop(const Route& route, const Sent& sent)
 void SentRuns::close(size_t index) {
   count_abandoned(runs_[index]);
   repeated_.erase(runs_[index].id);
-  if (context_.ledger.excluded().worst_in(runs_[index].route)) write_off_pending(runs_[index]);
+  if (context_.table.verdicts.worst_in(runs_[index].route)) write_off_pending(runs_[index]);
   index_[key_of(runs_.back().route, runs_.back().id)] = index;
   index_.erase(key_of(runs_[index].route, runs_[index].id));
   std::swap(runs_[index], runs_.back());

@@ -23,7 +23,7 @@ Forwarder::Forwarder(audit::Auditor& auditor, steer::Steering& steering, routing
       mtu_(mtu),
       deliver_(std::move(deliver)),
       recent_(context_.clock, reroute_buffer_bytes),
-      reroute_(context_, table, steering, auditor.ingress, filter_, recent_, mtu,
+      reroute_(auditor.context, table, steering, auditor.ingress, filter_, recent_, mtu,
                [this](const Route& route, const RecentPackets::Resends& resends) {
                  auditor_.ingress.on_repeated(resends.first.run, resends.first.sequence, resends.last_sequence);
                  count::Sender sender = resends.first.sender;
@@ -271,7 +271,7 @@ void Forwarder::pass_on(const wire::Packet& packet, Place& place) {
   link::Link* link = context_.links.find(packet.header.route[position + 1]);
   link::Origin origin = link::Origin::of(packet.header, position, place.metadata);
   origin.is_kept = origin.traffic_class == wire::Class::kProtected && auditor_.guarantees.add(packet, position);
-  if (origin.traffic_class == wire::Class::kProtected && context_.ledger.excluded().is_convicted(origin.router))
+  if (origin.traffic_class == wire::Class::kProtected && context_.table.verdicts.is_convicted(origin.router))
     origin.traffic_class = wire::Class::kOrdinary;
   const auto refusal = link ? link->send_frame(origin, packet.bytes, packet.payload.size()) : Drop::kLinkDown;
   if (refusal)

@@ -149,7 +149,7 @@ class Forwarder {
   steer::Steering& steering_;
   Customers& customers_;
   EgressLookup egresses_;
-  SourceCheck sources_{context_.self.certificate, context_.topology, egresses_};
+  SourceCheck sources_{context_.self.certificate, auditor_.context.topology, egresses_};
   size_t mtu_;
   Deliver deliver_;
   Hooks hooks_;
@@ -159,7 +159,7 @@ class Forwarder {
   Resent resent_{context_, auditor_.egress};
   FastReroute reroute_;
   Notices notices_{context_, [this](const wire::Notice& notice) { on_notice(notice); }};
-  OnwardLoads onward_loads_{context_.clock, context_.topology};
+  OnwardLoads onward_loads_{context_.clock, context_.table.map};
   Fib fib_{self_, context_.secret, limits::kSegmentsPerLink* context_.self.certificate.links.size(),
            [this] { onward_loads_.post(); }};
   Ticker fib_ticks_{1s};

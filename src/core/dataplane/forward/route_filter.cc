@@ -35,7 +35,7 @@ bool RouteFilter::refuses_report(const wire::RouteView& view, ClearedRoutes::AsO
   const Ruling ruling = check(view, 0, cleared);
   if (!ruling.is_enforced || ruling.objection != Drop::kBarred) return ruling.is_enforced;
   const Route route = view.copy();
-  const Duration wait = limits::kBarringGrace + 4 * routing::extra_time(context_.topology, route);
+  const Duration wait = limits::kBarringGrace + 4 * routing::extra_time(context_.table.map, route);
   return was_barred(route, wait) == Barred::kThroughout;
 }
 
@@ -46,10 +46,10 @@ RouteFilter::Ruling RouteFilter::rule_on(const Route& route, size_t position, st
     return {was_barred(route, limits::kLate) != Barred::kNever ? std::optional(Drop::kBarred) : std::nullopt};
   }
   // All the segments that would miss the packet hold the link by which it came. If that is blamed, they are not sound.
-  const bool is_at_the_blame = position > 0 && context_.ledger.excluded().worst_in(std::span(route).subspan(
+  const bool is_at_the_blame = position > 0 && context_.table.verdicts.worst_in(std::span(route).subspan(
                                                    position - 1, 2)) >= verdict::Verdict::kAccused;
   const Duration wait =
-      is_at_the_blame ? wait_at_the_blame(context_.topology, route, position) : wait_at(position, route.size());
+      is_at_the_blame ? wait_at_the_blame(context_.table.map, route, position) : wait_at(position, route.size());
   const bool is_enforced = !observes() && was_barred(route, wait) == Barred::kThroughout;
   // The router before this one gives no credit until it too has heard that a link was taken out.
   if (refusal == Drop::kBadRoute) {
@@ -64,8 +64,8 @@ RouteFilter::Ruling RouteFilter::rule_on(const Route& route, size_t position, st
 bool RouteFilter::may_be_refused_further_on(const Route& route, size_t position, Duration wait) const {
   const size_t end = std::min<size_t>(position + context_.self.certificate.max_adjacent + 1, route.size() - 1);
   for (size_t inner = position + 1; inner < end; ++inner) {
-    if (observes() && !context_.topology.node(route[inner]).observes_only) return true;
-    if (!context_.topology.was_up_since(route[inner - 1], route[inner], context_.known_to_all() - wait)) return true;
+    if (observes() && !context_.table.map.node(route[inner]).observes_only) return true;
+    if (!context_.table.map.was_up_since(route[inner - 1], route[inner], context_.known_to_all() - wait)) return true;
   }
   return false;
 }
@@ -82,7 +82,7 @@ void RouteFilter::poll() {
   has_blame_changed_ = false;
   barred_at_ = context_.links.caught_up() ? now : Instant::never();
   blocked_routes_.forget_before(now - limits::kBarringGrace - limits::kLongestBarring);
-  blocked_routes_.set(context_.ledger.excluded(), barred_at_);
+  blocked_routes_.set(context_.table.verdicts, barred_at_);
 }
 
 }  // namespace tallymesh::forward

@@ -23,7 +23,7 @@ class RouteFilter {
   };
   // `position` is this router's, and `cleared` is kept with the route from one packet to the next.
   Ruling check(const wire::RouteView& route, size_t position, ClearedRoutes::AsOf& cleared) {
-    if (cleared_.is_still_clear(route, cleared, context_.topology.certificates_seen())) return {};
+    if (cleared_.is_still_clear(route, cleared, context_.table.map.certificates_seen())) return {};
     return judge(route.copy(), position, cleared);
   }
   bool refuses_report(const wire::RouteView& view, ClearedRoutes::AsOf& cleared);

@@ -8,21 +8,13 @@
 #include "base/clock.h"
 #include "base/counters.h"
 #include "base/pacing.h"
-#include "control/neighbor/shown_certificates.h"
+#include "boundary/commands.h"
 #include "dataplane/link/datagram_buffer.h"
 #include "dataplane/link/overload.h"
 #include "wire/certificate.h"
 #include "wire/datagram.h"
 
 namespace tallymesh::link {
-
-// One unbroken log. The key belongs to it, as the thief of an old key can copy the boot id from a greeting.
-struct Incarnation {
-  BootId boot{};
-  uint32_t generation = 0;
-
-  bool operator==(const Incarnation&) const = default;
-};
 
 struct UnsealedTrain;
 
@@ -77,7 +69,6 @@ struct Context {
 
   bool caught_up = false;  // until then no link comes up, and running routers do not heed this one's clock
   Overload overload{clock};
-  ShownCertificates::Pool shown_certificates{};
   BufferPool pool{};
   BufferPool joiners_pool{};                   // apart, as this memory comes back while it is still in the cache
   std::map<RouterId, Incarnation> last_met{};  // outlives a link that is taken out of the certificate and put back

@@ -8,13 +8,8 @@ std::string_view name_of(State state) {
   return kNames[static_cast<size_t>(state)];
 }
 
-Link::Link(Context& context, const wire::Certificate::Link& terms)
-    : context_(context),
-      terms_(terms),
-      working_bps_(terms.capacity_bps),
-      health_(terms.capacity_bps),
-      handshake_(context, terms.neighbor),
-      next_complaint_(context.clock.now() + limits::kComplaintPause) {
+Link::Link(Context& context, boundary::LinkEvents& events, const wire::Certificate::Link& terms)
+    : context_(context), terms_(terms), working_bps_(terms.capacity_bps), health_(terms.capacity_bps), events_(events) {
   set_terms(terms);
 }
 
@@ -26,25 +21,30 @@ void Link::on_greeting(Bytes datagram) {
     last_greeting_.assign(datagram.begin(), datagram.end());
     last_greeted_ = now;
   }
-  const auto keys = handshake_.on_greeting(datagram);
-  if (!keys) return;
-  if (keys->is_renewal && session_) return session_->renew(*keys);
+  events_.on(boundary::HandshakeMessage{neighbor(), datagram});
+}
+
+void Link::execute(const boundary::RenewKeys& command) {
+  if (is_open(command.session)) session_->renew(command.keys);
+}
+
+void Link::execute(const boundary::OpenSession& command) {
+  const SessionKeys& keys = command.keys;
   end_session("it began a new session");
-  complained_of_.reset();
-  peer_ = keys->peer;
-  peer_accepts_ = keys->peer_accepts;
-  peer_features_ = keys->peer_features;
+  session_id_ = command.session;
+  peer_ = keys.peer;
+  peer_accepts_ = keys.peer_accepts;
+  peer_features_ = keys.peer_features;
   const Incarnation before = std::exchange(context_.last_met[neighbor()], peer_);
   const bool has_rebooted = before != Incarnation{} && before != peer_;
   if (has_rebooted) health_.slowness = {};  // it was dead, and not slow
   if (before == peer_) context_.overload.on_stall(neighbor(), slowness(), context_.self.certificate.max_compromised);
   health_.circuits.restart();
   follow_circuits();
-  session_ = std::make_unique<Session>(context_, wire::Certificate::Link{neighbor(), terms_.cost, capacity_bps()},
-                                       *keys, health_);
+  session_ = std::make_unique<Session>(context_, wire::Certificate::Link{neighbor(), terms_.cost, capacity_bps()}, keys,
+                                       health_);
   state_ = State::kSyncing;
   ++context_.sessions_opened;
-  awaited_.on_session_opened();
   context_.listener.on_session_opened(neighbor(), before != Incarnation{});
 }
 
@@ -88,10 +88,8 @@ void Link::poll() {
   INVARIANT((state_ == State::kDown) == !session_);
   if (is_asleep()) return void(health_.sleep.last_poll = context_.clock.now());
   if (is_shut()) return;
-  handshake_.poll();
   if (std::exchange(was_interrupted_, false)) return close("its packets expired in a pause or a silence");
-  if (!session_) return complain();
-  if (handshake_.has_expired()) return close("its keys could not be renewed");
+  if (!session_) return;
   if (const std::string_view why = session_->poll(); !why.empty()) return close(why);
   if (health_.circuits.are_several()) follow_circuits();
   if (state_ == State::kHeld && context_.caught_up && !is_held_down() && clocks_agree()) {
@@ -108,17 +106,9 @@ bool Link::is_held_long() const {
   return state_ == State::kHeld && is_held_down() && now >= held_until_ - hold_down_ + limits::kHoldDownOfOnlyWay;
 }
 
-// Once for each obstacle, and seldom, since anyone can make one appear.
-void Link::complain() {
-  if (context_.clock.now() < next_complaint_ || complained_of_ == handshake_.obstacle()) return;
-  next_complaint_ = context_.clock.now() + limits::kComplaintPause;
-  complained_of_ = handshake_.obstacle();
-  context_.listener.on_link_blocked(neighbor(), why_not_up());
-}
-
 std::string_view Link::why_not_up() const {
   if (is_shut()) return "it flooded us with control messages";
-  if (state_ == State::kDown) return describe(handshake_.obstacle());
+  if (state_ == State::kDown) return "it has no session";
   if (state_ == State::kSyncing) return "the two ends are comparing ledgers";
   if (state_ == State::kUp) return {};
   if (context_.clock.now() < held_until_) return "it is held down after a failure";
@@ -152,8 +142,9 @@ bool Link::clocks_agree() const {
 }
 
 void Link::close(std::string_view why) {
+  const bool had_session = session_ != nullptr;
   end_session(why);
-  handshake_.on_session_closed();
+  events_.on(boundary::LinkClosed{neighbor(), had_session});
 }
 
 void Link::end_session(std::string_view why) {
@@ -162,7 +153,6 @@ void Link::end_session(std::string_view why) {
   session_.reset();
   health_.sleep = {};
   is_released_ = false;
-  next_complaint_ = context_.clock.now() + limits::kComplaintPause;
   if (std::exchange(state_, State::kDown) != State::kUp) return;
   // Each 10 s of being up halves what earlier failures have built up.
   const Instant now = context_.clock.now();
@@ -223,12 +213,17 @@ void Link::follow_circuits() {
   }
 }
 
-bool Link::send_message(Bytes message) {
-  if (!session_ || !session_->stream().write(message)) return false;
-  const wire::ControlKind kind = wire::kind_of(message);
-  awaited_.on_sent(kind);
-  context_.counters.control.messages.at(kind).add(message.size());
-  return true;
+bool Link::execute(const boundary::Send& command) {
+  if (!is_open(command.session)) return false;
+  switch (command.by) {
+    case boundary::Send::By::kSummaries:
+      return session_->summaries().add(command.subqueue, command.message, context_.clock.now());
+    case boundary::Send::By::kTraces:
+      return session_->traces().add(command.subqueue, command.message);
+    case boundary::Send::By::kStream:
+      break;
+  }
+  return session_->stream().write(command.message);
 }
 
 std::optional<Drop> Link::send_frame(const Origin& origin, Bytes frame, size_t data_bytes) {

@@ -7,7 +7,7 @@
 
 #include <memory>
 
-#include "control/neighbor/awaited.h"
+#include "boundary/events.h"
 #include "dataplane/link/session.h"
 
 namespace tallymesh::link {
@@ -17,17 +17,21 @@ std::string_view name_of(State state);
 
 class Link {
  public:
-  Link(Context& context, const wire::Certificate::Link& terms);
+  Link(Context& context, boundary::LinkEvents& events, const wire::Certificate::Link& terms);
 
   // See base/prefetch.h.
   void prefetch_sleep() const { prefetch_memory(this, bytes_between(this, &health_.sleep + 1)); }
-  void prefetch() const { prefetch_memory(this, bytes_between(this, handshake_.polled_end())); }
+  void prefetch() const { prefetch_memory(this, bytes_between(this, &came_up_ + 1)); }
   // It is idle, and a poll would do nothing.
   bool is_asleep() const { return context_.clock.now() < health_.sleep.until; }
   void on_greeting(Bytes datagram);
   void on_sealed(Bytes datagram);
-  void on_other_version() { handshake_.on_other_version(); }
+  void on_other_version() { events_.on(boundary::OtherVersion{neighbor()}); }
   void on_train(wire::Datagrams train, JoinedTrains* joined);
+  void execute(const boundary::OpenSession& command);
+  void execute(const boundary::RenewKeys& command);
+  // False if the session has ended, or is backed up.
+  bool execute(const boundary::Send& command);
   void on_synced();
   void poll();
   // It waits only for its hold-down, and has done so for as long as the only way may be held.
@@ -44,6 +48,7 @@ class Link {
   // A packet that it brought is too late to count. If that is because this router did not run, or the link was cut, it
   // is reset at its next poll: a long dead time would otherwise leave the debit with no failure to explain it.
   void on_late_packet();
+  bool is_about_to_reset() const { return was_interrupted_; }
   // Counts one message of a kind that a correct neighbour seldom sends. Too many close the link, and keep it closed.
   void on_waste();
   bool is_shut() const { return context_.clock.now() < shut_until_; }
@@ -52,7 +57,6 @@ class Link {
   // Empty if the frame was queued; else why not. Arguments as for Queue::push.
   std::optional<Drop> send_frame(const Origin& origin, Bytes frame, size_t data_bytes);
   bool strands_frames() const { return state_ != State::kUp || session_->is_silent(); }
-  bool send_message(Bytes message);
   bool has_room() const { return session_ && session_->has_room(); }
 
   RouterId neighbor() const { return terms_.neighbor; }
@@ -61,14 +65,12 @@ class Link {
   uint64_t capacity_bps() const { return wire::lower_capacity(working_bps_, peers_capacity_bps_); }
   bool has_circuit_down() const { return working_bps_ < terms_.capacity_bps; }
   State state() const { return state_; }
-  // In words for the operator. Empty if it is up.
+  // In words for the operator. Empty if it is up. Only the handshake knows why there is no session.
   std::string_view why_not_up() const;
   // The neighbour has caught up, and its clock is near enough to ours for the link to come up.
   bool clocks_agree() const;
   // As Session's; empty when down.
   std::optional<ClockReading> clock_reading() const { return session_ ? session_->clock_reading() : std::nullopt; }
-  // The neighbour has been heard from since this router started.
-  bool has_answered() const { return handshake_.knows_peer(); }
   bool was_up_since(Instant since) const { return state_ == State::kUp && up_since_ <= since; }
   // And its ends have remembered the same since. As the clock stood then: its later slews change nothing.
   bool came_up_before(MeshTime time) const { return state_ == State::kUp && came_up_ < time && !is_in_doubt(time); }
@@ -103,16 +105,13 @@ class Link {
   WireLoss& wire_loss() { return health_.wire_loss; }
   // Null when down.
   Session* session() const { return session_.get(); }
-  // For the public-key operations that this neighbour's messages cause.
-  TokenBucket& work() { return work_; }
-  Awaited& awaited() { return awaited_; }
 
  private:
   bool is_held_down() const {
     return context_.clock.now() < held_until_ || (health_.doubted_bytes > 0 && !is_released_);
   }
+  bool is_open(boundary::SessionId session) const { return session_ && session == session_id_; }
   void notice_rollback();
-  void complain();
   void follow_capacity(uint64_t before_bps);
   uint64_t find_working_bps() const;
   void follow_circuits();
@@ -125,9 +124,8 @@ class Link {
   uint64_t peers_capacity_bps_ = 0;
   uint64_t working_bps_;
   Health health_;
-  TokenBucket work_{limits::kPublicKeyWorkPerLink, 8 * limits::kPublicKeyWorkPerLink};
   TokenBucket waste_{limits::kWastePerSecond, 10 * limits::kWastePerSecond};
-  Awaited awaited_;
+  boundary::SessionId session_id_{};
   Instant shut_until_{};
   Incarnation peer_;  // of the last session
   size_t peer_accepts_ = 0;
@@ -137,13 +135,11 @@ class Link {
   bool is_released_ = false;
   Instant up_since_{};
   MeshTime came_up_{};
-  Handshake handshake_;
 
   // A turn seldom reads these: see expect().
+  boundary::LinkEvents& events_;
   Duration hold_down_{};
   Instant held_until_{};
-  Instant next_complaint_;
-  std::optional<Obstacle> complained_of_;
   uint64_t requested_bps_ = 0;  // as in expect_at_most()
   wire::CircuitSet told_down_ = 0;
   Buffer last_greeting_;  // only over several circuits, each of which brings a copy

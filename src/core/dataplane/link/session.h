@@ -4,10 +4,10 @@
 
 #include <deque>
 
-#include "control/neighbor/shown_certificates.h"
 #include "crypto/fast.h"
 #include "dataplane/link/circuits.h"
 #include "dataplane/link/clock_reading.h"
+#include "dataplane/link/context.h"
 #include "dataplane/link/control_queue.h"
 #include "dataplane/link/fullness.h"
 #include "dataplane/link/joiner.h"
@@ -126,8 +126,6 @@ class Session {
   void renew(const SessionKeys& keys) { tags_.renew(keys); }
   Stream& stream() { return wake(), stream_; }
   bool has_room() const { return stream_.has_room(); }
-  ShownCertificates& shown_to_it() { return shown_to_it_; }
-  ShownCertificates& shown_by_it() { return shown_by_it_; }
   ControlQueue& summaries() { return wake(), summaries_; }
   ControlQueue& traces() { return wake(), traces_; }
   Instant opened() const { return opened_; }
@@ -255,8 +253,6 @@ class Session {
   std::array<uint64_t, 2> earlier_counters_{};  // the highest, at the last two ticks
   Ticker counter_ticks_{Circuits::kWidestSpread};
   HeededSlowdown slowdown_;
-  ShownCertificates shown_to_it_{&context_.shown_certificates};
-  ShownCertificates shown_by_it_{&context_.shown_certificates};
   std::deque<uint64_t> chunks_in_flight_;  // their numbers
 };
 

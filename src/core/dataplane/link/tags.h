@@ -3,8 +3,9 @@
 // twice. The argument is in journal/trains.md, under "Why the tags are sound".
 #pragma once
 
-#include "control/neighbor/handshake.h"
+#include "boundary/commands.h"
 #include "crypto/fast.h"
+#include "dataplane/link/datagram_buffer.h"
 #include "wire/train.h"
 
 namespace tallymesh::link {

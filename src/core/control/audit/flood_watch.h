@@ -3,14 +3,14 @@
 #pragma once
 
 #include "control/audit/penalty.h"
+#include "control/context.h"
 #include "control/sync/ledger_sync.h"
-#include "dataplane/count/context.h"
 
 namespace tallymesh {
 
 class FloodWatch {
  public:
-  FloodWatch(count::Context& context, verdict::LedgerSync& sync, audit::Penalty& penalty)
+  FloodWatch(control::Context& context, verdict::LedgerSync& sync, audit::Penalty& penalty)
       : context_(context), sync_(sync), penalty_(penalty) {}
 
   void on_flood(RouterId neighbor) {
@@ -39,7 +39,7 @@ class FloodWatch {
     penalty_.report({context_.self.id(), neighbor}, offence, context_.clock.now(), audit::Shown::kByLasting);
   }
 
-  count::Context& context_;
+  control::Context& context_;
   verdict::LedgerSync& sync_;
   audit::Penalty& penalty_;
 };

@@ -1,6 +1,6 @@
-#include "control/flood/feeds.h"
+#include "control/neighbor/feeds.h"
 
-#include "dataplane/link/links.h"
+#include "control/neighbor/neighbors.h"
 
 namespace tallymesh::link {
 namespace {

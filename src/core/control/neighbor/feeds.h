@@ -13,11 +13,11 @@
 
 namespace tallymesh::link {
 
-class Links;
+class Neighbors;
 
 class Feeds {
  public:
-  Feeds(Context& context, Links& links) : context_(context), links_(links) {}
+  Feeds(Context& context, Neighbors& links) : context_(context), links_(links) {}
 
   // Before a session's inventory is sent.
   void open(RouterId neighbor);
@@ -37,7 +37,7 @@ class Feeds {
   void choose(RouterId neighbor, uint64_t worst_rank);
 
   Context& context_;
-  Links& links_;
+  Neighbors& links_;
   RouterSet not_feeders_;
   RouterSet not_fed_;
   std::deque<RouterId> proven_;

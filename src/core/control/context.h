@@ -1,0 +1,35 @@
+// What the parts of the audit share beyond a worker's context: the ledger, the link-state database and the neighbours.
+#pragma once
+
+#include "control/ledger/ledger.h"
+#include "control/ledger/statement.h"
+#include "control/neighbor/neighbors.h"
+#include "control/routing/topology.h"
+#include "dataplane/count/context.h"
+
+namespace tallymesh::control {
+
+struct Context : count::Context {
+  Context(const wire::Self& self, const Clock& clock, crypto::Random& random, Counters& counters,
+          link::Neighbors& neighbors, const routing::Topology& topology, verdict::Ledger& ledger, Duration interval)
+      : count::Context{.self = self,
+                       .clock = clock,
+                       .random = random,
+                       .counters = counters,
+                       .links = neighbors,
+                       .table = {topology, ledger.excluded()},
+                       .keys = {self, clock, topology,
+                                [&self](const wire::Certificate& other) {
+                                  return self.key.shared_with(other.exchange_key);
+                                }},
+                       .interval = interval},
+        neighbors(neighbors),
+        topology(topology),
+        ledger(ledger) {}
+
+  link::Neighbors& neighbors;
+  const routing::Topology& topology;
+  verdict::Ledger& ledger;
+};
+
+}  // namespace tallymesh::control
