@@ -1,8 +1,8 @@
 // What a peer can make the audit do, counted in steps and bytes. tests/hostile has the same attacks at full size.
 #include <gmock/gmock.h>
 
+#include "control/steer/supervisor.h"
 #include "core/chain.h"
-#include "dataplane/forward/forwarder.h"
 #include "known_bug.h"
 
 namespace tallymesh::audit {
@@ -247,14 +247,18 @@ class AnEgressWithAFullSegmentCounters : public testing::Test {
   steer::Steering steering_{egress_.self, chain_.clock, egress_.random, egress_.table, {}};
   forward::Customers customers_;
   int delivered_ = 0;
-  forward::Forwarder forwarder_{egress_.auditor,
-                                steering_,
-                                egress_.table,
+  forward::Forwarder forwarder_{egress_.auditor.context,
+                                egress_.auditor.tallies(),
+                                supervisor_,
+                                supervisor_,
                                 customers_,
-                                {chain_.topology, {}, {}, {}, [](auto&) { return false; }},
                                 1400,
                                 0,
                                 [this](auto&&...) { ++delivered_; }};
+  forward::Supervisor supervisor_{
+      forwarder_, egress_.auditor, steering_, egress_.table, {chain_.topology, {}, {}, {}, [](auto&) {
+                                                                return false;
+                                                              }}};
 };
 
 TEST_F(AnEgressWithAFullSegmentCounters, DeliversNothingThatReadsAsLost) {

@@ -29,7 +29,7 @@ void Router::on_undelivered(RouterId ingress, uint32_t packets) {
 void Router::on_spoofed(uint64_t packets) { parts_->counters.count(Drop::kSpoofed, packets); }
 
 std::optional<std::string> Router::customer_of(const wire::Address& source, std::optional<uint8_t> routed) {
-  const auto site = std::max(parts_->forwarder.egresses().certified_length(source), routed);
+  const auto site = std::max(parts_->supervisor.egresses().certified_length(source), routed);
   const auto owner = site ? parts_->customers.owner_of(source, *site) : std::nullopt;
   return owner ? std::optional(parts_->customers.name_of(*owner)) : std::nullopt;
 }

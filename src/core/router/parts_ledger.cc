@@ -115,7 +115,7 @@ void Router::Parts::on_pardoned(RouterId router) {
       event_writer.note("alarm", "the operator has replaced this router's key: restart with the new one");
     }
   }
-  forwarder.egresses().on_keys_changed();
+  supervisor.egresses().on_keys_changed();
   auditor.penalty.forgive(router);  // or to close its link could be the failure that earns a verdict
   link::Link* link = links.find(router);
   if (link && is_dead_key(router, link->peer_generation())) link->close("its key was replaced");

@@ -9,8 +9,7 @@
 #include "control/audit/link_watch.h"
 #include "control/audit/probation_store.h"
 #include "control/context.h"
-#include "dataplane/count/loss_notes.h"
-#include "dataplane/count/received_runs.h"
+#include "dataplane/count/tallies.h"
 
 namespace tallymesh::audit {
 
@@ -33,6 +32,8 @@ struct Auditor {
     context.ledger.set_annotate([this](verdict::Declaration& declaration) { annotate(declaration); });
   }
   Auditor(const Auditor&) = delete;
+
+  count::Tallies tallies() { return {log, ingress, egress, notes, segment_counters, overflows, guarantees}; }
 
   // With a new boot id: what was counted before says nothing about the times to come.
   void forget() {

@@ -9,7 +9,7 @@
 
 #include "base/clock.h"
 #include "base/pacing.h"
-#include "dataplane/count/observer.h"
+#include "boundary/outcomes.h"
 
 namespace tallymesh::steer {
 

@@ -10,7 +10,7 @@
 #include "base/clock.h"
 #include "base/hash_map.h"
 #include "base/prefetch.h"
-#include "dataplane/count/observer.h"
+#include "boundary/outcomes.h"
 
 namespace tallymesh::steer {
 

@@ -10,11 +10,11 @@
 #include <bitset>
 
 #include "base/pacing.h"
+#include "boundary/outcomes.h"
 #include "control/context.h"
 #include "control/routing/route_table.h"
 #include "control/steer/handover.h"
 #include "control/steer/steering.h"
-#include "dataplane/count/observer.h"
 #include "wire/notice.h"
 
 namespace tallymesh::forward {

@@ -8,8 +8,8 @@
 #include "base/clock.h"
 #include "base/limits.h"
 #include "base/prefetch.h"
+#include "boundary/outcomes.h"
 #include "control/routing/topology.h"
-#include "dataplane/count/observer.h"
 
 namespace tallymesh::steer {
 

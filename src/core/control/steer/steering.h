@@ -19,7 +19,6 @@
 #include "control/steer/planner.h"
 #include "control/steer/primary_routes.h"
 #include "control/steer/trials.h"
-#include "dataplane/forward/ranks.h"
 
 namespace tallymesh::steer {
 
@@ -45,18 +44,14 @@ class Steering final : public count::Observer, public audit::Investigation::List
 
   // For each customer's packet.
   Choice steer(RouterId egress, uint32_t flow, size_t bytes);
-  uint8_t rank(CustomerId customer, uint32_t flow, size_t bytes) {
-    return ranks_.add(clock_.now(), customer, flow, bytes);
-  }
   // The route for a copy of it that tries a suspect, or null. Valid until the next call of anything here.
   const Route* route_of_copy(RouterId egress, CustomerId customer, uint32_t flow, size_t bytes);
   // Two steps ahead of those: see base/prefetch.h.
   void prefetch(RouterId egress) const {
     if (number(egress) < destinations_.size()) prefetch_memory(destinations_[number(egress)]);
   }
-  void prefetch(RouterId egress, CustomerId customer, uint32_t flow) const {
+  void prefetch(RouterId egress, uint32_t flow) const {
     if (number(egress) < destinations_.size()) destinations_[number(egress)].buckets.prefetch(flow);
-    ranks_.prefetch(customer, flow);
     claims_.prefetch(egress);
   }
   // The same route without counting a packet; a question goes to a Forecast. A flow's hash will do for a bucket's id.
@@ -213,7 +208,6 @@ class Steering final : public count::Observer, public audit::Investigation::List
   Ticker looks_amid_stalls_{2s};
   Ticker shunnings_{1s};
   Ticker sweeps_{limits::kPriceLife};
-  Ranks ranks_;
 };
 
 }  // namespace tallymesh::steer

@@ -4,10 +4,10 @@
 
 #include "base/hash_map.h"
 #include "base/ring.h"
+#include "boundary/outcomes.h"
 #include "crypto/short_hash.h"
 #include "dataplane/count/context.h"
 #include "dataplane/count/loss_counts.h"
-#include "dataplane/count/observer.h"
 #include "dataplane/count/run_hint.h"
 #include "wire/report.h"
 

@@ -7,30 +7,24 @@ namespace tallymesh::forward {
 namespace {
 
 using Fate = count::PacketLog::Fate;
+using Protection = boundary::Questions::Protection;
 
 }  // namespace
 
-Forwarder::Forwarder(audit::Auditor& auditor, steer::Steering& steering, routing::RouteTable& table,
-                     Customers& customers, EgressLookup egresses, size_t mtu, size_t reroute_buffer_bytes,
+Forwarder::Forwarder(count::Context& context, count::Tallies tallies, boundary::Questions& questions,
+                     boundary::PacketEvents& events, Customers& customers, size_t mtu, size_t reroute_buffer_bytes,
                      Deliver deliver)
-    : auditor_(auditor),
-      context_(auditor.context),
-      counters_(context_.counters),
-      self_(context_.self.id()),
-      steering_(steering),
+    : context_(context),
+      tallies_(tallies),
+      counters_(context.counters),
+      self_(context.self.id()),
+      questions_(questions),
+      events_(events),
       customers_(customers),
-      egresses_(std::move(egresses)),
       mtu_(mtu),
       deliver_(std::move(deliver)),
-      recent_(context_.clock, reroute_buffer_bytes),
-      reroute_(auditor.context, table, steering, auditor.ingress, filter_, recent_, mtu,
-               [this](const Route& route, const RecentPackets::Resends& resends) {
-                 auditor_.ingress.on_repeated(resends.first.run, resends.first.sequence, resends.last_sequence);
-                 count::Sender sender = resends.first.sender;
-                 sender.length = static_cast<uint16_t>(resends.payload.size());
-                 originate(route, resends.payload, sender);
-               }) {
-  auditor_.egress.set_sender([this](Bytes report) {
+      recent_(context.clock, reroute_buffer_bytes) {
+  tallies_.egress.set_sender([this](Bytes report) {
     if (!context_.summaries_only) on_report(std::nullopt, report);
   });
 }
@@ -42,11 +36,11 @@ void Forwarder::on_customer_packet(Bytes packet) {
   if (packet.size() > mtu_) return on_oversize(packet, *ip_header);
   customers_.prefetch(ip_header->source);
   Offer& offer = offers_[offered_];
-  offer.next_hops = egresses_.next_hops(*ip_header);
+  offer.next_hops = questions_.next_hops(*ip_header);
   // The host's word to its own link is no customer's packet, and goes nowhere unless the host names a gateway for it.
   const auto is_direct = [&](const wire::Address& hop) { return hop == ip_header->destination; };
   if (wire::is_multicast_on_its_link(packet) &&
-      (wire::is_from_its_link(packet) || egresses_.is_own(ip_header->source)) &&
+      (wire::is_from_its_link(packet) || questions_.is_own(ip_header->source)) &&
       std::ranges::all_of(offer.next_hops, is_direct))
     return counters_.count(Drop::kNoRoute);
   ++offered_;
@@ -69,7 +63,7 @@ void Forwarder::flush() {
 }
 
 std::optional<RouterId> Forwarder::egress_for(const wire::IpHeader& ip_header, const wire::NextHops& next_hops) {
-  const auto egress = egresses_.of(ip_header, next_hops);
+  const auto egress = questions_.egress_of(ip_header, next_hops);
   // If this router is the egress, its host has no other way for the packet, and would hand it back until its TTL ends.
   return egress != self_ && context_.links.caught_up() ? egress : std::nullopt;
 }
@@ -77,7 +71,7 @@ std::optional<RouterId> Forwarder::egress_for(const wire::IpHeader& ip_header, c
 void Forwarder::refuse(CustomerId customer, Drop reason, pb::Loss::Cause cause) {
   counters_.count(reason);
   ++counters_.packets_refused;
-  auditor_.ingress.losses().add(customer, cause);
+  tallies_.ingress.losses().add(customer, cause);
 }
 
 void Forwarder::admit(Offer& offer) {
@@ -91,7 +85,7 @@ void Forwarder::admit(Offer& offer) {
 
 void Forwarder::choose_route(Offer& offer) {
   if (!offer.egress) return;
-  const auto [route, bucket] = steering_.steer(*offer.egress, offer.ip_header.flow, offer.packet.size());
+  const auto [route, bucket] = questions_.steer(offer.flow(), offer.packet.size());
   offer.route = route;
   offer.bucket = bucket;
   if (route.empty()) refuse(offer.customer, Drop::kNoRoute, pb::Loss::NO_ROUTE);
@@ -100,37 +94,33 @@ void Forwarder::choose_route(Offer& offer) {
 void Forwarder::enter(const Offer& offer) {
   const Bytes packet = offer.packet;
   const wire::IpHeader& ip_header = offer.ip_header;
-  const RouterId egress = offer.route.back();
+  const boundary::Questions::Flow flow{offer.route.back(), offer.customer, ip_header.flow};
   const wire::Class traffic_class = ip_header.is_expedited() ? wire::Class::kExpedited : wire::Class::kOrdinary;
   count::Sender sender{offer.customer, offer.bucket, false, ip_header.is_ecn_capable(), traffic_class, ip_header.flow};
   sender.length = static_cast<uint16_t>(packet.size());
-  sender.rank = steering_.rank(sender.customer, sender.flow, packet.size());
-  if (wire::is_network_control(packet) && egresses_.is_own(ip_header.source)) {
-    // Every customer's routes hang on this host's BGP, and a surge is seldom in the line of the rescued.
-    sender.traffic_class = wire::Class::kProtected;
-    sender.is_rescued = !steering_.claims().are_the_rescued_crowded();
-  } else if (!ip_header.is_expedited() && steering_.claims().covers(egress, sender.customer, sender.flow)) {
-    sender.traffic_class = wire::Class::kProtected;
-    sender.is_rescued = steering_.claims().has_rescued(egress, sender.customer);
-  }
-  originate(reroute_.route_for(offer.route, offer.bucket), packet, sender, &offer);
+  sender.rank = ranks_.add(context_.clock.now(), sender.customer, sender.flow, packet.size());
+  const Protection protection = questions_.protection_of(flow, ip_header, packet);
+  if (protection != Protection::kNone) sender.traffic_class = wire::Class::kProtected;
+  sender.is_rescued = protection == Protection::kRescued;
+  originate(questions_.route_for(offer.route, offer.bucket), packet, sender, &offer);
   sender.is_copy = true;
-  if (const Route* tried = steering_.route_of_copy(egress, sender.customer, sender.flow, packet.size()))
-    originate(*tried, packet, sender);
-  const auto [routes, length] = auditor_.copy_tester.copies(egress, sender.customer, packet.size());
-  if (routes.empty()) return;
-  copy_.assign(packet.begin(), packet.end());
-  copy_.resize(length);
-  sender.length = static_cast<uint16_t>(length);
-  for (const Route* through : routes) {
-    // On its own route the packet can stand for its copy.
-    const bool is_own = length == packet.size() && *through == steering_.route_of(egress, ip_header.flow);
-    if (!is_own || !steering_.leaves_no_room_for_copies(*through)) originate(*through, copy_, sender);
-  }
+  questions_.for_each_copy(flow, packet.size(), [&](const Route& route, size_t length) {
+    copy_.assign(packet.begin(), packet.end());
+    copy_.resize(length);
+    sender.length = static_cast<uint16_t>(length);
+    originate(route, copy_, sender);
+  });
+}
+
+void Forwarder::resend(const Route& route, const RecentPackets::Resends& resends) {
+  tallies_.ingress.on_repeated(resends.first.run, resends.first.sequence, resends.last_sequence);
+  count::Sender sender = resends.first.sender;
+  sender.length = static_cast<uint16_t>(resends.payload.size());
+  originate(route, resends.payload, sender);
 }
 
 void Forwarder::on_oversize(Bytes packet, const wire::IpHeader& ip_header) {
-  if (!egress_for(ip_header, egresses_.next_hops(ip_header)))
+  if (!egress_for(ip_header, questions_.next_hops(ip_header)))
     return refuse(customers_.count(ip_header.source), Drop::kNoRoute, pb::Loss::NO_ROUTE);
   const auto mtu = static_cast<uint16_t>(mtu_);
   const std::vector<Buffer> pieces = wire::fragment(packet, mtu);
@@ -159,7 +149,7 @@ void Forwarder::originate(const Route& chosen, Bytes payload, const count::Sende
   const Fib::Hold hold(fib_);
   Fib::Entry& entry = offer && &route == &offer->route ? *offer->entry : fib_.find(wire::RouteView(route));
   frame_.clear();
-  const BootId egress = auditor_.ingress.stamp(frame_, route, sender, entry.run);
+  const BootId egress = tallies_.ingress.stamp(frame_, route, sender, entry.run);
   const auto parsed = wire::RouteHeader::parse(frame_);
   const wire::RouteHeader& header = parsed.value();
   const RouteHash hash = filter_.hash_of(wire::RouteView(route));
@@ -195,11 +185,11 @@ void Forwarder::launch(Bytes frame, Fib::Entry* entry, const count::PacketLog::P
 inline bool Forwarder::log(RouterId from, const wire::Packet& packet, Place& place,
                            const count::PacketLog::Prints* prints) {
   if (place.metadata.is_untraced) return true;
-  const auto [age, is_logged] = auditor_.log.took(from, packet, prints);
+  const auto [age, is_logged] = tallies_.log.took(from, packet, prints);
   const Duration off = std::chrono::abs(age);
   if (off > count::deadline(0) &&
       off > count::deadline(place.position() + context_.links.overload().is_input_stale())) {
-    if (is_logged) auditor_.log.lost(from, packet, Fate::kExpired);
+    if (is_logged) tallies_.log.lost(from, packet, Fate::kExpired);
     place.metadata.is_untraced = true;
     return true;
   }
@@ -231,9 +221,9 @@ void Forwarder::show_to_drains(std::span<const Frame> frames) {
   for (const Frame& frame : frames) {
     if (!frame.packet) continue;
     if (!frame.packet->payload.empty()) {
-      auditor_.drains.on_packet(frame.packet->header.route.copy(), frame.place.position());
+      events_.on(boundary::Carried{frame.packet->header.route.copy(), frame.place.position()});
     } else if (!frame.ends_here()) {
-      auditor_.drains.on_probe();
+      events_.on(boundary::ProbePassed{});
     }
   }
 }
@@ -245,7 +235,7 @@ void Forwarder::on_packet(RouterId from, const wire::Packet& packet, Place& plac
   const size_t position = place.position();
   if (position == 0 || route[position - 1] != from) return on_off_route(from, route.copy());
   const auto [is_on_time, has_room] =
-      auditor_.segment_counters.on_arrival(packet, position, place.metadata, place.entry->cached_counters);
+      tallies_.segment_counters.on_arrival(packet, position, place.metadata, place.entry->cached_counters);
   if (!is_on_time) context_.links.find(from)->on_late_packet();
   if (!log(from, packet, place, place.known ? &place.known->prints : nullptr)) return;
   if (!has_room) return drop(packet, place.metadata, Drop::kTooManySegments, Fate::kUnroutable);
@@ -258,19 +248,19 @@ void Forwarder::on_packet(RouterId from, const wire::Packet& packet, Place& plac
 void Forwarder::on_off_route(RouterId from, const Route& route) {
   counters_.count(Drop::kOffRoute);
   const Route link{from, self_};
-  if (!position_in(route, link)) auditor_.penalty.report(link, audit::Offence::kMisrouting, context_.clock.now());
+  if (!position_in(route, link)) events_.on(boundary::Misrouted{from});
 }
 
 void Forwarder::pass_on(const wire::Packet& packet, Place& place) {
   const size_t position = place.position();
   const auto [objection, is_enforced] = filter_.check(packet.header.route, position, place.entry->cleared);
   if (is_enforced) return drop(packet, place.metadata, *objection, Fate::kRefused);
-  if (!auditor_.segment_counters.on_departure(packet, position, objection.has_value(), place.metadata,
+  if (!tallies_.segment_counters.on_departure(packet, position, objection.has_value(), place.metadata,
                                               place.entry->cached_counters))
     return drop(packet, place.metadata, Drop::kTooManySegments, Fate::kUnroutable);
   link::Link* link = context_.links.find(packet.header.route[position + 1]);
   link::Origin origin = link::Origin::of(packet.header, position, place.metadata);
-  origin.is_kept = origin.traffic_class == wire::Class::kProtected && auditor_.guarantees.add(packet, position);
+  origin.is_kept = origin.traffic_class == wire::Class::kProtected && tallies_.guarantees.add(packet, position);
   if (origin.traffic_class == wire::Class::kProtected && context_.table.verdicts.is_convicted(origin.router))
     origin.traffic_class = wire::Class::kOrdinary;
   const auto refusal = link ? link->send_frame(origin, packet.bytes, packet.payload.size()) : Drop::kLinkDown;
@@ -289,19 +279,19 @@ void Forwarder::arrive(const wire::Packet& packet, const Place& place) {
   if (!key) return drop(packet, place.metadata, Drop::kUnknownIngress, Fate::kUnroutable);
   const auto [sealed, payload] = open(*key, packet, place);
   if (sealed == wire::Sealed::kForged) {
-    const bool is_forged = auditor_.egress.on_forged(packet.header, is_traced);
+    const bool is_forged = tallies_.egress.on_forged(packet.header, is_traced);
     // A probe or a probe for an earlier boot has nothing to deliver, and has drawn its report.
     if (is_forged || !packet.payload.empty()) {
       counters_.count(is_forged ? Drop::kForged : Drop::kMaybeReplayed);
     } else {
       ++counters_.copies_absorbed;
     }
-    if (is_traced) auditor_.investigation.on_surplus(packet);  // of a sound packet, the trace shows nothing
-  } else if (!auditor_.egress.can_remember(packet.header, place.entry->run)) {
+    if (is_traced) events_.on(boundary::Surplus{packet});  // of a sound packet, the trace shows nothing
+  } else if (!tallies_.egress.can_remember(packet.header, place.entry->run)) {
     drop(packet, place.metadata, Drop::kMaybeReplayed, Fate::kExpired);
-  } else if (!auditor_.egress.on_packet(packet, age, is_marked, place.entry->run)) {
+  } else if (!tallies_.egress.on_packet(packet, age, is_marked, place.entry->run)) {
     counters_.count(Drop::kDuplicate);
-    if (is_traced) auditor_.investigation.on_surplus(packet);
+    if (is_traced) events_.on(boundary::Surplus{packet});
   } else if (sealed == wire::Sealed::kCopy || payload.empty()) {
     ++counters_.copies_absorbed;
   } else {
@@ -325,12 +315,15 @@ void Forwarder::on_payload(const wire::RouteHeader& header, Bytes payload, bool 
 
 void Forwarder::deliver(RouterId ingress, Bytes packet, bool is_marked) {
   ++counters_.packets_delivered;
-  const auto source = sources_.drops() ? std::optional(sources_.judge(packet, ingress)) : std::nullopt;
+  const bool drops = context_.self.certificate.source_check == pb::Certificate::DROP;
+  const auto source = drops ? std::optional(questions_.source_of(packet, ingress)) : std::nullopt;
   if (source == Source::kForged) {
     counters_.count(Drop::kSpoofed);  // like the firewall's, these count as delivered too
-    return auditor_.egress.on_undelivered(ingress, 1);
+    return tallies_.egress.on_undelivered(ingress, 1);
   }
-  const auto has_anothers_source = [&] { return (source ? *source : sources_.judge(packet, ingress)) != Source::kOwn; };
+  const auto has_anothers_source = [&] {
+    return (source ? *source : questions_.source_of(packet, ingress)) != Source::kOwn;
+  };
   if (!is_marked) return deliver_(packet, ingress, has_anothers_source);
   // Only here does a mark enter the packet, after every check.
   marked_.assign(packet.begin(), packet.end());
@@ -346,10 +339,10 @@ void Forwarder::drop(const wire::Packet& packet, const wire::FrameMetadata& meta
 void Forwarder::note_loss(const wire::Packet& packet, const wire::FrameMetadata& metadata, Fate fate) {
   const auto position = packet.header.route.position_of(self_);
   if (!position) return;
-  if (!metadata.is_untraced) auditor_.log.lost(packet.header.route[*position == 0 ? 0 : *position - 1], packet, fate);
+  if (!metadata.is_untraced) tallies_.log.lost(packet.header.route[*position == 0 ? 0 : *position - 1], packet, fate);
   if (fate != Fate::kOverflow) return;
-  auditor_.notes.on_overflow(packet.header);
-  auditor_.overflows.add(packet.header, *position, metadata);
+  tallies_.notes.on_overflow(packet.header);
+  tallies_.overflows.add(packet.header, *position, metadata);
 }
 
 // A wire is measured only once it overflows, and what it has dropped by then may be too much to repair in time. That is
@@ -362,8 +355,8 @@ void Forwarder::on_given_up(Bytes frame, const wire::FrameMetadata& metadata) {
   const link::Link* link =
       position + 1 < packet->header.route.size() ? context_.links.find(packet->header.route[position + 1]) : nullptr;
   if (!link || !link->pleads_given_up()) return;
-  auditor_.notes.on_overflow(packet->header);
-  auditor_.overflows.add(packet->header, position, metadata);
+  tallies_.notes.on_overflow(packet->header);
+  tallies_.overflows.add(packet->header, position, metadata);
 }
 
 void Forwarder::on_overflow(Bytes frame, const wire::FrameMetadata& metadata) {
@@ -385,12 +378,12 @@ void Forwarder::on_report(std::optional<RouterId> from, Bytes frame) {
   if (!position || (from && (*position + 1 == route.size() || route[*position + 1] != *from))) {
     return counters_.count(Reject::kOffRoute);
   }
-  if (from && auditor_.exchange.sees_outage()) auditor_.segment_counters.on_report(route, *position);
+  if (from && questions_.sees_outage()) tallies_.segment_counters.on_report(route, *position);
   if (*position > 0 && hooks_.on_report && !hooks_.on_report(frame)) return;
-  const Buffer annotated = auditor_.notes.annotate(*report, frame, *position);
+  const Buffer annotated = tallies_.notes.annotate(*report, frame, *position);
   if (*position == 0) {
     const auto whole = annotated.empty() ? std::nullopt : wire::Report::skim(annotated);
-    return auditor_.ingress.on_report(whole ? *whole : *report);
+    return tallies_.ingress.on_report(whole ? *whole : *report);
   }
   if (filter_.refuses_report(route, fib_.find(route, key).cleared)) return counters_.count(Reject::kOffRoute);
   link::Link* link = context_.links.find(route[*position - 1]);
@@ -404,29 +397,19 @@ void Forwarder::on_report(std::optional<RouterId> from, Bytes frame) {
 }
 
 void Forwarder::on_notice(const wire::Notice& notice) {
-  if (auditor_.ingress.on_notice(notice.route, notice.run)) reroute_.on_notice(notice);
+  if (tallies_.ingress.on_notice(notice.route, notice.run)) events_.on(boundary::Silence{notice});
 }
 
-Route Forwarder::route_of(Bytes packet) {
-  const auto ip_header = wire::IpHeader::parse(packet);
-  const auto egress = ip_header ? egresses_.of(*ip_header) : std::nullopt;
-  if (!ip_header || !egress) return {};
-  return steering_.route_of(*egress, ip_header->flow);
-}
-
-void Forwarder::poll() {
+void Forwarder::refresh() {
   filter_.poll();
   if (fib_ticks_.due(context_.clock.now())) fib_.tick();
   resent_.poll();
-  reroute_.poll();
-  if (context_.self.certificate.has_prefixes) egresses_.prepare();
-  const link::Overload& overload = context_.links.overload();
-  const bool is_cpu_scarce = overload.had(link::kLagging | link::kShortage, context_.clock.now() - limits::kPriceLife);
-  for (const Route& route : steering_.poll(overload.has(link::kLagging), is_cpu_scarce, overload.is_amid_stalls()))
-    originate(route, {}, {.is_copy = true});
-  auditor_.egress.poll();
+}
+
+void Forwarder::poll() {
+  tallies_.egress.poll();
   if (context_.summaries_only) return;
-  for (const auto& [route, sender] : auditor_.ingress.poll()) originate(route, {}, sender);
+  for (const auto& [route, sender] : tallies_.ingress.poll()) originate(route, {}, sender);
 }
 
 }  // namespace tallymesh::forward

@@ -8,18 +8,18 @@
 
 #include <functional>
 
-#include "control/audit/auditor.h"
-#include "control/steer/fast_reroute.h"
-#include "control/steer/steering.h"
+#include "boundary/commands.h"
+#include "boundary/events.h"
+#include "boundary/questions.h"
+#include "dataplane/count/tallies.h"
 #include "dataplane/forward/customers.h"
-#include "dataplane/forward/egress_lookup.h"
 #include "dataplane/forward/fib.h"
 #include "dataplane/forward/intake.h"
 #include "dataplane/forward/notices.h"
 #include "dataplane/forward/onward_loads.h"
 #include "dataplane/forward/packet_work.h"
+#include "dataplane/forward/ranks.h"
 #include "dataplane/forward/route_filter.h"
-#include "dataplane/forward/source_check.h"
 
 namespace tallymesh::forward {
 
@@ -40,15 +40,16 @@ class Forwarder {
     std::function<const Route&(const Route&)> on_route;
   };
 
-  Forwarder(audit::Auditor& auditor, steer::Steering& steering, routing::RouteTable& table, Customers& customers,
-            EgressLookup egresses, size_t mtu, size_t reroute_buffer_bytes, Deliver deliver);
+  Forwarder(count::Context& context, count::Tallies tallies, boundary::Questions& questions,
+            boundary::PacketEvents& events, Customers& customers, size_t mtu, size_t reroute_buffer_bytes,
+            Deliver deliver);
 
   void set_hooks(Hooks hooks) { hooks_ = std::move(hooks); }
 
   void set_batch(Duration batch) { intake_ = Intake(batch); }
   RouteFilter& filter() { return filter_; }
-  EgressLookup& egresses() { return egresses_; }
-  SourceCheck& sources() { return sources_; }
+  RecentPackets& recent() { return recent_; }
+  size_t mtu() const { return mtu_; }
   Notices& notices() { return notices_; }
   const OnwardLoads& onward_loads() const { return onward_loads_; }
 
@@ -68,8 +69,12 @@ class Forwarder {
   // Enters a packet's loss wherever it must be owned up to.
   void note_loss(const wire::Packet& packet, const wire::FrameMetadata& metadata, count::PacketLog::Fate fate);
 
-  Route route_of(Bytes packet);
-  // Sends the tallies' reports and probes, and the steering loop's probes.
+  void execute(const boundary::Probe& command) { originate(command.route, {}, {.is_copy = true}); }
+  void resend(const Route& route, const RecentPackets::Resends& resends);
+
+  // Before the commands of a poll.
+  void refresh();
+  // After them: sends the tallies' reports and probes.
   void poll();
 
  private:
@@ -88,6 +93,8 @@ class Forwarder {
     Fib::Key key{};
     Fib::Entry* entry = nullptr;  // the route's
     bool is_cold = false;         // it is unlike the one before, so that it pays to fetch ahead
+
+    boundary::Questions::Flow flow() const { return {egress.value_or(RouterId{}), customer, ip_header.flow}; }
   };
   // How a packet stands at this router.
   struct Place {
@@ -142,27 +149,26 @@ class Forwarder {
   void on_report(std::optional<RouterId> from, Bytes frame);
   void on_notice(const wire::Notice& notice);
 
-  audit::Auditor& auditor_;
   count::Context& context_;
+  count::Tallies tallies_;
   Counters& counters_;
   RouterId self_;
-  steer::Steering& steering_;
+  boundary::Questions& questions_;
+  boundary::PacketEvents& events_;
   Customers& customers_;
-  EgressLookup egresses_;
-  SourceCheck sources_{context_.self.certificate, auditor_.context.topology, egresses_};
   size_t mtu_;
   Deliver deliver_;
   Hooks hooks_;
   RouteFilter filter_{context_};
   Intake intake_;
   RecentPackets recent_;
-  Resent resent_{context_, auditor_.egress};
-  FastReroute reroute_;
+  Resent resent_{context_, tallies_.egress};
   Notices notices_{context_, [this](const wire::Notice& notice) { on_notice(notice); }};
   OnwardLoads onward_loads_{context_.clock, context_.table.map};
   Fib fib_{self_, context_.secret, limits::kSegmentsPerLink* context_.self.certificate.links.size(),
            [this] { onward_loads_.post(); }};
   Ticker fib_ticks_{1s};
+  steer::Ranks ranks_;
   TokenBucket icmp_{1000, 100};
   std::array<Offer, kBatch> offers_;
   size_t offered_ = 0;

@@ -6,12 +6,12 @@ namespace tallymesh::forward {
 void Forwarder::header_into(PacketWork* work) {
   flush();
   stamping_into_ = work;
-  if (work) work->learn(self_, auditor_.log.printer());
+  if (work) work->learn(self_, tallies_.log.printer());
 }
 
 void Forwarder::begin(PacketWork& work) {
   work_ = &work;
-  work.learn(self_, auditor_.log.printer());
+  work.learn(self_, tallies_.log.printer());
   const Fib::Hold hold(fib_);
   for (const PacketWork::Stamped& one : work.encrypted()) launch(one.frame, nullptr, &one.prints);
   work.forget_encrypted();

@@ -9,13 +9,12 @@ void Forwarder::take(std::span<Offer> offers) {
   for (Offer& offer : offers) offer.customer = customers_.count(offer.ip_header.source);
   const auto find_egress = [&](Offer& offer) {
     admit(offer);
-    if (!offer.egress) return;
-    steering_.prefetch(*offer.egress);
-    context_.keys.prefetch_entry(*offer.egress);
+    if (offer.egress) context_.keys.prefetch_entry(*offer.egress);
   };
   const auto prefetch_bucket = [&](const Offer& offer) {
     if (!offer.egress) return;
-    steering_.prefetch(*offer.egress, offer.customer, offer.ip_header.flow);
+    questions_.prefetch(offer.flow());
+    ranks_.prefetch(offer.customer, offer.ip_header.flow);
     context_.keys.prefetch_key(*offer.egress);
     recent_.prefetch(*offer.egress);
   };
@@ -27,19 +26,19 @@ void Forwarder::take(std::span<Offer> offers) {
     offer.entry = offer.route.empty() ? nullptr : &fib_.find(wire::RouteView(offer.route), offer.key);
     offer.is_cold = offer.entry && (&offer == offers.data() || (&offer)[-1].entry != offer.entry);
     if (!offer.is_cold) return;
-    auditor_.ingress.prefetch_run(offer.entry->run);
-    auditor_.segment_counters.prefetch(wire::RouteView(offer.route), 0, offer.entry->cached_counters);
+    tallies_.ingress.prefetch_run(offer.entry->run);
+    tallies_.segment_counters.prefetch(wire::RouteView(offer.route), 0, offer.entry->cached_counters);
   };
   const auto prefetch_cipher = [&](const Offer& offer) {
     if (!offer.is_cold) return;
-    auditor_.ingress.prefetch_pending(offer.entry->run);
+    tallies_.ingress.prefetch_pending(offer.entry->run);
     context_.keys.prefetch_cipher(self_, offer.route.back(), offer.packet.size());
   };
   pipeline(offers, find_egress, prefetch_bucket, find_route, find_entry, prefetch_cipher, [&](const Offer& offer) {
     if (!offer.route.empty()) enter(offer);
   });
-  if (!auditor_.drains.is_watching()) return;
-  for (const Offer& offer : offers) auditor_.drains.on_packet(offer.route, 0);
+  if (!questions_.watches_drains()) return;
+  for (const Offer& offer : offers) events_.on(boundary::Carried{offer.route, 0});
 }
 
 void Forwarder::take(RouterId from, Frames& frames) {
@@ -49,10 +48,10 @@ void Forwarder::take(RouterId from, Frames& frames) {
     const wire::RouteView& route = frame.packet->header.route;
     Fib::Entry& entry = *(frame.place.entry = &fib_.find(route, frame.key));
     if (std::exchange(last, &entry) == &entry) return;
-    auditor_.segment_counters.prefetch(route, entry.position, entry.cached_counters);
+    tallies_.segment_counters.prefetch(route, entry.position, entry.cached_counters);
     frame.is_cold_at_egress = frame.ends_here();
     if (!frame.is_cold_at_egress) return;
-    auditor_.egress.prefetch_run(entry.run);
+    tallies_.egress.prefetch_run(entry.run);
     context_.keys.prefetch_entry(route.ingress());
   };
   const auto prefetch_keys = [&](const Frame& frame) {
@@ -65,7 +64,7 @@ void Forwarder::take(RouterId from, Frames& frames) {
   pipeline(std::span(frames), find_entry, prefetch_keys, prefetch_cipher, [&](Frame& frame) {
     frame.packet ? on_packet(from, *frame.packet, frame.place) : on_report(from, frame.bytes);
   });
-  if (auditor_.drains.is_watching()) show_to_drains(frames);
+  if (questions_.watches_drains()) show_to_drains(frames);
   frames.clear();
 }
 

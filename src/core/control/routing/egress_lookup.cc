@@ -1,4 +1,4 @@
-#include "dataplane/forward/egress_lookup.h"
+#include "control/routing/egress_lookup.h"
 
 #include <set>
 

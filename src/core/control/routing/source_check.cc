@@ -1,4 +1,4 @@
-#include "dataplane/forward/source_check.h"
+#include "control/routing/source_check.h"
 
 #include <fmt/core.h>
 

@@ -5,15 +5,10 @@
 
 #include <set>
 
-#include "dataplane/forward/egress_lookup.h"
+#include "boundary/questions.h"
+#include "control/routing/egress_lookup.h"
 
 namespace tallymesh::forward {
-
-enum class Source {
-  kOwn,       // the ingress's, or nobody's
-  kAnothers,  // customers may have the packet, but the host itself may not
-  kForged,    // nobody may
-};
 
 class SourceCheck {
  public:
