@@ -49,13 +49,14 @@ class AControlReader : public TwoEnds {
 
   End neighbor_{clock_, {kDownstream}};
   std::vector<int> kinds_;
+  std::function<Rejection(const Control&)> on_message_ = [](const Control&) { return Rejection(); };
   ControlReader control_reader_{upstream_.links, clock_, upstream_.counters,
                                 [this](RouterId, Control& message) {
                                   kinds_.push_back(message.kind_case());
                                   if (!message.abridged().empty())  // as a ledger does that knows none of its routers
                                     verdict::set_certificates(*message.mutable_record(),
                                                               [](RouterId) { return nullptr; });
-                                  return false;
+                                  return ControlReader::Handled{.rejection = on_message_(message)};
                                 },
                                 [](RouterId) {}};
 };
@@ -68,6 +69,23 @@ TEST_F(AControlReader, SkipsAMessageThatIsLargerThanItsKindNeedsAndReadsTheNext)
     EXPECT_THAT(receive({field(kind, empty_entries(200'000)), field(Control::kSpent)}), ElementsAre(Control::kSpent));
   }
   EXPECT_EQ(rejects(Reject::kMalformed), 7);
+}
+
+// With several threads, any datagram may be counted as malformed while a sound message is being read.
+TEST_F(AControlReader, HoldsAgainstANeighborOnlyWhatItsOwnMessagesWereRejectedFor) {
+  const std::vector<Buffer> many(static_cast<size_t>(20 * limits::kWastePerSecond), field(Control::kSpent));
+  on_message_ = [this](const Control&) {
+    upstream_.counters.count(Reject::kMalformed);
+    return Rejection();
+  };
+  size_t read = receive(many).size();
+  for (int rounds = 0; rounds < 10; ++rounds) read += receive({}).size();
+  EXPECT_EQ(read, many.size());
+  EXPECT_FALSE(upstream_.link().is_shut());
+
+  on_message_ = [](const Control&) { return Reject::kMalformed; };
+  receive(many);
+  EXPECT_TRUE(upstream_.link().is_shut());
 }
 
 TEST_F(AControlReader, KeepsNothingOfAMessageThatItSkips) {

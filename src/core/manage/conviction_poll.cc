@@ -53,24 +53,26 @@ void ConvictionPoll::open(RouterId neighbor) {
 }
 
 // The neighbour may be ahead or behind, in the caller's advertisement or in the signer's certificate.
-void ConvictionPoll::on_answer(RouterId from, const pb::Signed& envelope) {
+Rejection ConvictionPoll::on_answer(RouterId from, const pb::Signed& envelope) {
   const auto says = wire::peek<pb::MusterAnswer>(envelope);
   if (!says || !wire::is_router_id(says->router()) || !wire::is_router_id(says->caller()) ||
       envelope.body().size() > limits::kLargestBody)
-    return counters_.count(Reject::kMalformed);
+    return counters_.reject(Reject::kMalformed);
   const auto found = rounds_.find(wire::router_id(says->caller()));
-  if (found == rounds_.end() || found->second.number != says->muster() || found->second.answers.empty()) return;
+  if (found == rounds_.end() || found->second.number != says->muster() || found->second.answers.empty())
+    return std::nullopt;
   Round& round = found->second;
   round.peers[from].has_joined = true;
   const wire::Certificate* signer = topology_.certificate(wire::router_id(says->router()));
-  if (!signer || signer->serial != says->serial() || round.answered.contains(signer->id)) return;
-  if (!wire::open<pb::MusterAnswer>(envelope, signer->key)) return counters_.count(Reject::kBadSignature);
+  if (!signer || signer->serial != says->serial() || round.answered.contains(signer->id)) return std::nullopt;
+  if (!wire::open<pb::MusterAnswer>(envelope, signer->key)) return counters_.reject(Reject::kBadSignature);
   round.answered.insert(signer->id);
   round.last_answer = clock_.now();
   // Without whatever a liar has added to the envelope, which could make it too large to pass on.
   pb::Signed& kept = round.answers.emplace_back(Answer{signer->id}).envelope;
   kept.set_body(envelope.body());
   kept.set_signature(envelope.signature());
+  return std::nullopt;
 }
 
 void ConvictionPoll::poll() {

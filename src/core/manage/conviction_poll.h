@@ -35,7 +35,7 @@ class ConvictionPoll {
   std::vector<pb::Signed> answers() const;
 
   void open(RouterId neighbor);
-  void on_answer(RouterId from, const pb::Signed& envelope);
+  Rejection on_answer(RouterId from, const pb::Signed& envelope);
   void poll();
 
  private:

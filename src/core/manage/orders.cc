@@ -81,16 +81,18 @@ std::optional<Orders::Refusal> Orders::submit(const pb::Signed& envelope) {
   return take(std::move(*order), self_.id());
 }
 
-void Orders::on_message(RouterId from, const pb::Signed& envelope, std::optional<Shift> moved) {
+Rejection Orders::on_message(RouterId from, const pb::Signed& envelope, std::optional<Shift> moved) {
   auto order = read(envelope);
-  if (!order) return counters_.count(Reject::kMalformed);
+  if (!order) return counters_.reject(Reject::kMalformed);
   const Place place = place_of(*order);
   if (moved && is_ahead(*order) && may_take_as_moved(*order, from, *moved)) order->moved = *moved;
   const auto refusal = take(*order, from);
   // The neighbour may already have the operator.pub that disowns the later one, and it sends this only once.
   if (refusal == Refusal::kReplaced && is_signed(*order)) shelve(*order);
-  if (refusal) counters_.count(refusal == Refusal::kBadSignature ? Reject::kBadSignature : Reject::kOutOfWindow);
-  if (!refusal && moved) hear_of_move(latest_.at(place), from, *moved);
+  if (refusal)
+    return counters_.reject(refusal == Refusal::kBadSignature ? Reject::kBadSignature : Reject::kOutOfWindow);
+  if (moved) hear_of_move(latest_.at(place), from, *moved);
+  return std::nullopt;
 }
 
 // One that is dated ahead would outrank all that the operator signs until then. A router that is starting cannot tell.

@@ -192,11 +192,11 @@ link::Offers::Item Admissions::item_of(RouterId author) const {
   return {.version = held == versions_.end() ? Admission::Version() : held->second, .is_pending = is_pending};
 }
 
-void Admissions::on_offers(RouterId from, const pb::Offers& offers) {
+Rejection Admissions::on_offers(RouterId from, const pb::Offers& offers) {
   const link::Link* link = context_.links.find(from);
-  if (!link || !link->session()) return;
+  if (!link || !link->session()) return std::nullopt;
   peer_on(*link);
-  offers_.on_message(from, offers);
+  return offers_.on_message(from, offers);
 }
 
 bool Admissions::stands(RouterId router, Admission::Version version) const {
@@ -216,13 +216,14 @@ const Admission* Admissions::standing(RouterId router) const {
   return undated_.contains(router) && !stands(router, held->second->version) ? nullptr : held->second.get();
 }
 
-void Admissions::on_message(RouterId from, const pb::Admissions& bundle) {
+Rejection Admissions::on_message(RouterId from, const pb::Admissions& bundle) {
   const link::Link* link = context_.links.find(from);
-  if (!link || !link->session()) return;
+  if (!link || !link->session()) return std::nullopt;
   Peer& peer = peer_on(*link);
   for (const pb::Signed& envelope : bundle.admissions()) {
-    if (const auto fault = take(from, peer, envelope)) return context_.counters.count(*fault);
+    if (const auto fault = take(from, peer, envelope)) return context_.counters.reject(fault);
   }
+  return std::nullopt;
 }
 
 // Returns only what no correct neighbour does.

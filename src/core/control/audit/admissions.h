@@ -84,8 +84,8 @@ class Admissions final : link::Offers::Owner {
   // Those that are on the disk.
   const Held& in_force() const { return in_force_; }
 
-  void on_message(RouterId from, const pb::Admissions& bundle);
-  void on_offers(RouterId from, const pb::Offers& offers);
+  Rejection on_message(RouterId from, const pb::Admissions& bundle);
+  Rejection on_offers(RouterId from, const pb::Offers& offers);
   void poll();
 
  private:

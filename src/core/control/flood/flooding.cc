@@ -51,11 +51,12 @@ void Flooding::open(RouterId neighbor, pb::Inventory& inventory) {
   }
 }
 
-void Flooding::on_inventory(RouterId from, const pb::Inventory& inventory) {
+Rejection Flooding::on_inventory(RouterId from, const pb::Inventory& inventory) {
   const int count = inventory.routers_size();
   if (inventory.serials_size() != count || inventory.sequences_size() != count) {
-    return counters_.count(Reject::kMalformed);
+    return counters_.reject(Reject::kMalformed);
   }
+  Rejection rejection;
   std::vector<Version> theirs(topology_.size());
   for (int index = 0; index < count; ++index) {
     if (inventory.routers(index) < theirs.size()) {
@@ -63,8 +64,10 @@ void Flooding::on_inventory(RouterId from, const pb::Inventory& inventory) {
     }
     if (!wire::is_router_id(inventory.routers(index))) continue;
     const RouterId router = wire::router_id(inventory.routers(index));
-    if (router != from && peers_[from].only_lists)
-      offers_.on_listed_by(from, router, {inventory.serials(index), inventory.sequences(index)});
+    if (router != from && peers_[from].only_lists) {
+      const link::Offers::Version listed{inventory.serials(index), inventory.sequences(index)};
+      if (const Rejection one = offers_.on_listed_by(from, router, listed)) rejection = one;
+    }
     if (!links_.caught_up()) {
       unknown_.insert(router);
       unknown_until_ = clock_.now() + limits::kLongestFetch;
@@ -84,6 +87,7 @@ void Flooding::on_inventory(RouterId from, const pb::Inventory& inventory) {
       offers_.offer(from, router);
     }
   }
+  return rejection;
 }
 
 bool Flooding::has_offers_from(RouterId neighbor) const {
@@ -95,10 +99,10 @@ link::Offers::Item Flooding::item_of(RouterId author) const {
   return {{node.version.serial, node.version.sequence}, as_bytes(node.advertisement.body()), wanted_.contains(author)};
 }
 
-void Flooding::on_advertisement(RouterId from, const pb::Signed& envelope) {
+Rejection Flooding::on_advertisement(RouterId from, const pb::Signed& envelope) {
   const auto says = wire::peek<pb::Advertisement>(envelope);
   if (!says || !wire::is_router_id(says->router()) || envelope.ByteSizeLong() > limits::kLargestBody) {
-    return counters_.count(Reject::kMalformed);
+    return counters_.reject(Reject::kMalformed);
   }
   const RouterId router = wire::router_id(says->router());
   const Node& node = topology_.node(router);
@@ -106,6 +110,7 @@ void Flooding::on_advertisement(RouterId from, const pb::Signed& envelope) {
   // A liar may sign two bodies under one version. The greater wins, or routers would keep different maps for good.
   const bool is_rival = node.certificate && version == node.version && envelope.body() != node.advertisement.body();
   const Version before = node.version;
+  Rejection rejection;
   if (is_rival && envelope.body() < node.advertisement.body()) {
     owe(peers_[from], router);
   } else if (!is_rival && version <= node.version) {
@@ -113,13 +118,14 @@ void Flooding::on_advertisement(RouterId from, const pb::Signed& envelope) {
     if (version == node.version && number(router) < owed.size()) owed[number(router)] = false;
     if (version == node.version) offers_.cancel(from, router);
   } else if (node.certificate && version.serial == node.version.serial) {
-    if (const auto refusal = accept(from, node.certificate, envelope)) counters_.count(*refusal);
+    rejection = counters_.reject(accept(from, node.certificate, envelope));
   } else if (auto listed = roster_ ? roster_->find(router, version.serial, self_.operator_key) : nullptr) {
-    if (const auto refusal = accept(from, std::move(listed), envelope)) counters_.count(*refusal);
+    rejection = counters_.reject(accept(from, std::move(listed), envelope));
   } else {
-    want_certificate(from, router, version.serial, envelope);
+    rejection = want_certificate(from, router, version.serial, envelope);
   }
   offers_.on_item(from, router, topology_.node(router).version > before);
+  return rejection;
 }
 
 std::optional<Reject> Flooding::accept(RouterId from, std::shared_ptr<const wire::Certificate> certificate,

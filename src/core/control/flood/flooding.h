@@ -26,11 +26,11 @@ class Flooding final : link::Offers::Owner {
   void set_edit(std::function<void(pb::Advertisement&)> edit) { edit_ = std::move(edit); }
   // Starts afresh with this neighbour, and adds our advertisements to the inventory for it.
   void open(RouterId neighbor, pb::Inventory& inventory);
-  void on_inventory(RouterId from, const pb::Inventory& inventory);
-  void on_advertisement(RouterId from, const pb::Signed& envelope);
-  void on_offers(RouterId from, const pb::Offers& offers) { offers_.on_message(from, offers); }
-  void on_certificate_request(RouterId from, uint32_t router);
-  void on_certificate(RouterId from, const pb::Signed& envelope);
+  Rejection on_inventory(RouterId from, const pb::Inventory& inventory);
+  Rejection on_advertisement(RouterId from, const pb::Signed& envelope);
+  Rejection on_offers(RouterId from, const pb::Offers& offers) { return offers_.on_message(from, offers); }
+  Rejection on_certificate_request(RouterId from, uint32_t router);
+  Rejection on_certificate(RouterId from, const pb::Signed& envelope);
 
   // Some advertisement of this neighbour's is not yet in the map: it has only listed it, or we lack its certificate.
   bool has_offers_from(RouterId neighbor) const;
@@ -103,7 +103,7 @@ class Flooding final : link::Offers::Owner {
                                const pb::Signed& envelope);
   bool take_storm_shares(RouterId author, std::span<const Edge> before);
   void redeem(const Offer& offer, std::shared_ptr<const wire::Certificate> certificate);
-  void want_certificate(RouterId from, RouterId router, uint32_t serial, const pb::Signed& advertisement);
+  Rejection want_certificate(RouterId from, RouterId router, uint32_t serial, const pb::Signed& advertisement);
   void ask(RouterId router, Offer& offer);
   bool send_certificate(RouterId to, RouterId router);
   void chase_certificates();

@@ -3,19 +3,20 @@
 
 namespace tallymesh::routing {
 
-void Flooding::want_certificate(RouterId from, RouterId router, uint32_t serial, const pb::Signed& advertisement) {
+Rejection Flooding::want_certificate(RouterId from, RouterId router, uint32_t serial, const pb::Signed& advertisement) {
   Peer& peer = peers_[from];
-  if (peer.waiting >= limits::kMostOffers) return counters_.count(Reject::kOverBudget);
+  if (peer.waiting >= limits::kMostOffers) return counters_.reject(Reject::kOverBudget);
   std::vector<Offer>& offers = wanted_[router];
   if (const auto earlier = std::ranges::find(offers, from, &Offer::from); earlier != offers.end()) {
     earlier->advertisement = advertisement;
-    if (earlier->serial == serial) return;
+    if (earlier->serial == serial) return std::nullopt;
     offers.erase(earlier);  // another certificate, so another question
     --peer.waiting;
   }
   offers.push_back({from, serial, advertisement});
   ++peer.waiting;
   if (offers.size() == 1) ask(router, offers[0]);
+  return std::nullopt;
 }
 
 void Flooding::ask(RouterId router, Offer& offer) {
@@ -43,13 +44,14 @@ void Flooding::chase_certificates() {
   std::erase_if(wanted_, [](const auto& wanted) { return wanted.second.empty(); });
 }
 
-void Flooding::on_certificate_request(RouterId from, uint32_t router) {
+Rejection Flooding::on_certificate_request(RouterId from, uint32_t router) {
   std::vector<bool>& may_ask = peers_[from].may_ask;
-  if (router >= may_ask.size() || !may_ask[router]) return counters_.count(Reject::kUnexpected);
+  if (router >= may_ask.size() || !may_ask[router]) return counters_.reject(Reject::kUnexpected);
   may_ask[router] = false;
-  if (send_certificate(from, wire::router_id(router))) return;
+  if (send_certificate(from, wire::router_id(router))) return std::nullopt;
   peers_[from].asked_for.insert(wire::router_id(router));
   any_owed_ = true;
+  return std::nullopt;
 }
 
 bool Flooding::send_certificate(RouterId to, RouterId router) {
@@ -58,18 +60,18 @@ bool Flooding::send_certificate(RouterId to, RouterId router) {
   return links_.send(to, message);
 }
 
-void Flooding::on_certificate(RouterId from, const pb::Signed& envelope) {
+Rejection Flooding::on_certificate(RouterId from, const pb::Signed& envelope) {
   auto read = wire::Certificate::read(envelope);
-  if (!read) return counters_.count(Reject::kMalformed);
+  if (!read) return counters_.reject(Reject::kMalformed);
   const RouterId router = read->id;
   const auto wanted = wanted_.find(router);
   // Its own enters the map only a turn later, so more neighbours may have been asked for it meanwhile.
   const bool is_known = router != self_.id() && read->serial <= topology_.node(router).version.serial;
-  if (wanted == wanted_.end() || is_known) return counters_.count(Reject::kRepeated);
+  if (wanted == wanted_.end() || is_known) return counters_.reject(Reject::kRepeated);
   if (!read->is_signed_by(self_.operator_key)) {
     // It has answered, and may have taken this while its signer was still the operator.
     peers_[from].waiting -= std::erase_if(wanted->second, [&](const Offer& offer) { return offer.from == from; });
-    return counters_.count(Reject::kBadSignature);
+    return counters_.reject(Reject::kBadSignature);
   }
   const auto certificate = std::make_shared<const wire::Certificate>(std::move(*read));
   for (const Offer& offer : wanted->second) {
@@ -82,13 +84,15 @@ void Flooding::on_certificate(RouterId from, const pb::Signed& envelope) {
     return is_done;
   });
   if (wanted->second.empty()) wanted_.erase(wanted);
+  return std::nullopt;
 }
 
-// A forgery is held against whoever offered it. The counters would lay it on whoever sent the certificate.
+// A forgery is held against whoever offered it, and not against whoever sent the certificate.
 void Flooding::redeem(const Offer& offer, std::shared_ptr<const wire::Certificate> certificate) {
   const auto says = wire::peek<pb::Advertisement>(offer.advertisement).value();
   if (Version{says.serial(), says.sequence()} <= topology_.node(certificate->id).version) {
-    return on_advertisement(offer.from, offer.advertisement);
+    on_advertisement(offer.from, offer.advertisement);
+    return;
   }
   link::Link* link = links_.find(offer.from);
   if (accept(offer.from, std::move(certificate), offer.advertisement) == Reject::kBadSignature && link)

@@ -27,8 +27,8 @@ void Offers::cancel(RouterId neighbor, RouterId author) { peers_[neighbor].to_of
 
 void Offers::on_listed(RouterId neighbor, RouterId author) { peers_[neighbor].may_request.exchange(author, true); }
 
-void Offers::on_listed_by(RouterId neighbor, RouterId author, Version version) {
-  on_offer(peers_[neighbor], author, {.version = version, .is_listed = true});
+Rejection Offers::on_listed_by(RouterId neighbor, RouterId author, Version version) {
+  return on_offer(peers_[neighbor], author, {.version = version, .is_listed = true});
 }
 
 bool Offers::awaits_listed(RouterId neighbor) const {
@@ -45,40 +45,44 @@ bool Offers::is_lacking(RouterId author, const Lack& lack) const {
   return lack.version > ours || (lack.is_rival && lack.version == ours);
 }
 
-void Offers::on_offer(Peer& peer, RouterId author, Lack offered) {
-  if (!is_lacking(author, offered)) return;
+Rejection Offers::on_offer(Peer& peer, RouterId author, Lack offered) {
+  if (!is_lacking(author, offered)) return std::nullopt;
   if (peer.lacks.size() >= limits::kMostOffers && !peer.lacks.contains(author))
-    return counters_.count(Reject::kOverBudget);
+    return counters_.reject(Reject::kOverBudget);
   may_have_work_ = true;
   lacked_.exchange(author, true);
   Lack& lack = peer.lacks[author];
   if (!lack.is_asked) offered.turns = lack.turns;  // or an author that keeps signing would never be asked for
   lack = offered;
+  return std::nullopt;
 }
 
-void Offers::on_message(RouterId from, const pb::Offers& offers) {
+Rejection Offers::on_message(RouterId from, const pb::Offers& offers) {
   may_have_work_ = true;
   Peer& peer = peers_[from];
-  if (!on_groups(peer, offers)) return counters_.count(Reject::kMalformed);
+  if (!on_groups(peer, offers)) return counters_.reject(Reject::kMalformed);
+  Rejection rejection;
   for (Reader reader(as_bytes(offers.entries())); !reader.rest().empty();) {
     const auto author = reader.get<RouterId>();
     const uint32_t major = reader.varint();
     const uint64_t high = reader.varint();
     const Version version{major, high << 32 | reader.get<uint32_t>()};
     const uint32_t print = offers.salt() != 0 ? reader.get<uint32_t>() : 0;
-    if (!reader.ok() || author == kAnyRouter) return counters_.count(Reject::kMalformed);
+    if (!reader.ok() || author == kAnyRouter) return counters_.reject(Reject::kMalformed);
     const Item ours = owner_.item_of(author);
     if (version == ours.version && (ours.body.empty() || print == print_of(ours, offers.salt()))) {
       peer.to_offer.exchange(author, false);
-    } else {
-      on_offer(peer, author, {.version = version, .is_rival = version == ours.version});
+    } else if (const Rejection one =
+                   on_offer(peer, author, {.version = version, .is_rival = version == ours.version})) {
+      rejection = one;
     }
   }
   for (Reader reader(as_bytes(offers.requests())); !reader.rest().empty();) {
     const auto author = reader.get<RouterId>();
-    if (!reader.ok()) return counters_.count(Reject::kMalformed);
+    if (!reader.ok()) return counters_.reject(Reject::kMalformed);
     if (peer.may_request.exchange(author, false)) owner_.on_requested(from, author);
   }
+  return rejection;
 }
 
 // If the neighbour has offered another version since it was asked, that is still to be asked for.

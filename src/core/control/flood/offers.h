@@ -45,11 +45,11 @@ class Offers {
 
   // An inventory serves as an offer of all that it lists: ours, and the neighbour's.
   void on_listed(RouterId neighbor, RouterId author);
-  void on_listed_by(RouterId neighbor, RouterId author, Version version);
+  Rejection on_listed_by(RouterId neighbor, RouterId author, Version version);
   // Something in its inventory is still to come. But not for long, as a liar can list anything.
   bool awaits_listed(RouterId neighbor) const;
 
-  void on_message(RouterId from, const pb::Offers& offers);
+  Rejection on_message(RouterId from, const pb::Offers& offers);
   // An item has come. It `was_news` if it was checked and taken.
   void on_item(RouterId from, RouterId author, bool was_news);
   void poll();
@@ -76,7 +76,7 @@ class Offers {
   };
 
   static bool has_work(const Peer& peer);
-  void on_offer(Peer& peer, RouterId author, Lack offered);
+  Rejection on_offer(Peer& peer, RouterId author, Lack offered);
   bool is_lacking(RouterId author, const Lack& lack) const;
   void take_turn(RouterId neighbor, Peer& peer, std::set<RouterId>& asked);
   void put_offers(Peer& peer, pb::Offers& out);

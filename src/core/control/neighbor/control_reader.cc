@@ -27,10 +27,9 @@ bool may_rest_on_a_later_key(link::Link& link, wire::ControlKind kind, Instant n
   return kind == pb::Control::kCertificate;
 }
 
-uint64_t faults_in(const Counters& counters, bool may_be_true) {
-  const auto count = [&](Reject reason) { return counters.rejects[static_cast<size_t>(reason)]; };
-  return count(Reject::kMalformed) + (may_be_true ? 0 : count(Reject::kBadSignature)) + count(Reject::kUnexpected) +
-         count(Reject::kOverBudget);
+bool is_a_fault(Rejection rejection, bool may_be_true) {
+  return rejection == Reject::kMalformed || (rejection == Reject::kBadSignature && !may_be_true) ||
+         rejection == Reject::kUnexpected || rejection == Reject::kOverBudget;
 }
 
 // A correct router checks what it floods. What it passes along a route may be another's fault.
@@ -87,31 +86,30 @@ double ControlReader::read(link::Link& link, Bytes bytes) {
   link::Neighbor& neighbor = links_.of(link);
   const uint64_t before = public_key_work();
   const bool may_be_true = may_rest_on_a_later_key(link, wire::kind_of(bytes), clock_.now());
-  const uint64_t faults = faults_in(counters_, may_be_true);
   alignas(8) std::array<char, 2048> memory;  // a fresh block of the heap would miss the cache
   google::protobuf::Arena arena(memory.data(), memory.size());
   pb::Control& message = *google::protobuf::Arena::CreateMessage<pb::Control>(&arena);
-  bool asker_pays = false;
+  Handled handled;
   size_t largest = bytes.size();  // certificates are put into a record, and may be taken out again
   if (!wire::parse_control(message, bytes) || (message.has_exchange() && !wire::unpack(*message.mutable_exchange()))) {
     message.Clear();
-    counters_.count(Reject::kMalformed);
+    handled.rejection = counters_.reject(Reject::kMalformed);
   } else if (message.has_record() && !neighbor.shown_by_it().restore(*message.mutable_record())) {
-    counters_.count(Reject::kMalformed);
+    handled.rejection = counters_.reject(Reject::kMalformed);
   } else {
     if (message.has_record()) {
       neighbor.shown_by_it().note(message.record());
       largest = std::max(largest, message.ByteSizeLong());
     }
-    asker_pays = dispatch_(link.neighbor(), message);
+    handled = dispatch_(link.neighbor(), message);
   }
   const auto signatures = static_cast<double>(public_key_work() - before);
   if (message.has_record()) largest = std::max(largest, message.ByteSizeLong());
   const double parsing = kWorkPerByte * static_cast<double>(largest);
   const double handling =
       kWorkPerMessage + (message.has_record() ? kWorkPerRecord + kRecordByteWeight * parsing : parsing);
-  neighbor.work().spend(handling + (asker_pays ? 0 : signatures));
-  const bool is_its_fault = faults_in(counters_, may_be_true) > faults && is_its_own_doing(message.kind_case());
+  neighbor.work().spend(handling + (handled.asker_pays ? 0 : signatures));
+  const bool is_its_fault = is_a_fault(handled.rejection, may_be_true) && is_its_own_doing(message.kind_case());
   if (is_its_fault || is_advertisement_of(link.neighbor(), message)) on_waste(link);
   return handling + signatures;
 }

@@ -9,8 +9,11 @@ namespace tallymesh {
 
 class ControlReader {
  public:
-  // Returns whether the message was part of a trace that its asker has paid for.
-  using Dispatch = std::function<bool(RouterId from, pb::Control&)>;
+  struct Handled {
+    Rejection rejection{};    // of a message that came along a route it says nothing: that may be another's fault
+    bool asker_pays = false;  // it was part of a trace that its asker has paid for
+  };
+  using Dispatch = std::function<Handled(RouterId from, pb::Control&)>;
 
   using OnFlooder = std::function<void(RouterId)>;
 

@@ -73,15 +73,16 @@ void LedgerSync::on_step() {
   for (const auto& [key, record] : ledger_.records()) offer_again_if_early(record);
 }
 
-void LedgerSync::on_spent(const pb::Spent& spent) {
-  if (spent.bounds_size() > 2 * static_cast<int>(SpentEpochs::kMostRanges)) return counters_.count(Reject::kMalformed);
+Rejection LedgerSync::on_spent(const pb::Spent& spent) {
+  if (spent.bounds_size() > 2 * static_cast<int>(SpentEpochs::kMostRanges)) return counters_.reject(Reject::kMalformed);
   for (int i = 0; i + 1 < spent.bounds_size(); i += 2) {
     if (!ledger_.spent().learn(std::max(spent.bounds(i), next_due(clock_)), spent.bounds(i + 1))) continue;
     for (auto& [neighbor, peer] : peers_) peer.owes_spent = any_owed_ = true;
   }
+  return std::nullopt;
 }
 
-void LedgerSync::on_record(RouterId from, pb::Control& message) {
+Rejection LedgerSync::on_record(RouterId from, pb::Control& message) {
   pb::Record& whole = *message.mutable_record();
   if (whole.has_piece()) return on_piece(from, whole);
   if (whole.has_finding()) peers_[from].pieces.join(whole);
@@ -89,31 +90,36 @@ void LedgerSync::on_record(RouterId from, pb::Control& message) {
   const std::string key = is_bare ? declaration_key(whole.declared().declaration()) : message.abridged();
   if (ledger_.holds(key, is_bare ? UINT32_MAX : whole.epoch())) {
     note_holder(from, key, is_bare ? std::nullopt : std::optional(whole.epoch()));
-    return counters_.count(Reject::kRepeated);
+    return counters_.reject(Reject::kRepeated);
   }
   if (!key.empty() && whole.kind_case() == pb::Record::KIND_NOT_SET)
     return on_offer(from, key, {clock_.now(), whole.epoch()});
   auto record = key.empty() || ledger_.complete(whole) ? ledger_.read(whole) : std::nullopt;
-  if (!record) return key.empty() ? counters_.count(Reject::kMalformed) : request(from, key);
-  if (put_off(from, *record)) return counters_.count(Reject::kOutOfWindow);
+  if (!record && key.empty()) return counters_.reject(Reject::kMalformed);
+  if (!record) {
+    request(from, key);
+    return std::nullopt;
+  }
+  if (put_off(from, *record)) return counters_.reject(Reject::kOutOfWindow);
   // What is only just in time here is late further on. Our own disk's time is not held against the author.
   const bool is_late = record->epoch <= clock_.epoch() + 1 && can_judge(record->author());
   const std::string stored_key = record->key;
-  const auto refusal = ledger_.submit(std::move(*record), from);
-  if (refusal) counters_.count(*refusal);
+  const Rejection refusal = counters_.reject(ledger_.submit(std::move(*record), from));
   if (!refusal && is_late) late_.insert(stored_key);
   if (!refusal && !peers_[from].word) fetched_.insert(stored_key);
   // One that is upheld may follow only by the f of the certificates that were left out.
   if (refusal == Reject::kBadSignature && whole.has_finding() && !key.empty()) request(from, key);
+  return refusal;
 }
 
 // It leaves the message an accusation, so that the router treats its refusal like that of any other record.
-void LedgerSync::on_piece(RouterId from, pb::Record& message) {
+Rejection LedgerSync::on_piece(RouterId from, pb::Record& message) {
   pb::Accusation piece = std::move(*message.mutable_piece());
   *message.mutable_accusation() = std::move(piece);
   const auto ground = ledger_.read(message);
-  if (ground && !ledger_.is_true(*ground)) return counters_.count(Reject::kBadSignature);
-  if (!ground || !peers_[from].pieces.add(ground->message->accusation())) counters_.count(Reject::kMalformed);
+  if (ground && !ledger_.is_true(*ground)) return counters_.reject(Reject::kBadSignature);
+  if (!ground || !peers_[from].pieces.add(ground->message->accusation())) return counters_.reject(Reject::kMalformed);
+  return std::nullopt;
 }
 
 // In a dense mesh half of the neighbours have a record before our disk does, and need not be told. Their word can keep
@@ -134,21 +140,22 @@ void LedgerSync::request(RouterId neighbor, const std::string& key) {
   links_.send(neighbor, message);
 }
 
-void LedgerSync::on_record_request(RouterId from, const std::string& key) {
+Rejection LedgerSync::on_record_request(RouterId from, const std::string& key) {
   const auto record = ledger_.records().find(key);
-  if (record == ledger_.records().end()) return;
+  if (record == ledger_.records().end()) return std::nullopt;
   Peer& peer = peers_[from];
   if (peer.offered.erase(key) > 0) {
     peer.owed[key] = std::max(peer.owed[key], Form::kAbridged);
     any_owed_ = true;
-    return;
+    return std::nullopt;
   }
   if (peer.requested.size() > ledger_.records().size()) peer.requested.clear();
   Instant& not_before = peer.requested[hash_of(record->second)];
-  if (clock_.now() < not_before) return counters_.count(Reject::kUnexpected);
+  if (clock_.now() < not_before) return counters_.reject(Reject::kUnexpected);
   not_before = clock_.now() + limits::kDistrustTime / 2;  // it may put the record off again
   peer.owed[key] = Form::kWhole;
   any_owed_ = true;
+  return std::nullopt;
 }
 
 // A neighbour's declarations come directly, except when it returns. What waited in our socket during a pause is late by

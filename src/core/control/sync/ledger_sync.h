@@ -33,10 +33,10 @@ class LedgerSync {
   void ask_for_fresh_words();
   // Of mesh time.
   void on_step();
-  void on_spent(const pb::Spent& spent);
+  Rejection on_spent(const pb::Spent& spent);
   // An abridged record is completed in place, so that the sender pays for what it made us read.
-  void on_record(RouterId from, pb::Control& message);
-  void on_record_request(RouterId from, const std::string& key);
+  Rejection on_record(RouterId from, pb::Control& message);
+  Rejection on_record_request(RouterId from, const std::string& key);
 
   // Others may have refused some for a finding that is now void, or no longer follows.
   void offer_blame_again();
@@ -108,7 +108,7 @@ class LedgerSync {
   };
 
   const Abridged& abridge(const Record& record);
-  void on_piece(RouterId from, pb::Record& message);
+  Rejection on_piece(RouterId from, pb::Record& message);
   void note_holder(RouterId neighbor, const std::string& key, std::optional<Epoch> epoch);
   bool take_relay(const Record& record, RouterId from, Backlog& backlog);
   void owe_to_all(const Record& record, const std::set<RouterId>& except = {});
@@ -116,7 +116,7 @@ class LedgerSync {
   void request(RouterId neighbor, const std::string& key);
   Form form_for(RouterId neighbor, const Record& record) const;
   void send_offer(RouterId neighbor, const Record& record);
-  void on_offer(RouterId from, const std::string& key, Offer offer);
+  Rejection on_offer(RouterId from, const std::string& key, Offer offer);
   void take_up_offers();
   bool can_judge(RouterId author) const;
   bool put_off(RouterId from, const Record& record);

@@ -61,12 +61,13 @@ void LedgerSync::owe_what_was_offered(RouterId neighbor) {
   any_owed_ |= !peer.owed.empty();
 }
 
-void LedgerSync::on_offer(RouterId from, const std::string& key, Offer offer) {
-  if (key.size() > kLongestKey) return counters_.count(Reject::kMalformed);
-  if (has_standing_rival(ledger_, key, offer.epoch)) return counters_.count(Reject::kRepeated);
+Rejection LedgerSync::on_offer(RouterId from, const std::string& key, Offer offer) {
+  if (key.size() > kLongestKey) return counters_.reject(Reject::kMalformed);
+  if (has_standing_rival(ledger_, key, offer.epoch)) return counters_.reject(Reject::kRepeated);
   std::map<std::string, Offer>& offers = peers_[from].offers;
   const bool is_first = asked_.try_emplace(key, clock_.now()).second;
   is_first || offers.size() >= kMostOffersKept ? request(from, key) : void(offers.insert_or_assign(key, offer));
+  return std::nullopt;
 }
 
 // One more neighbour after each wait. Findings are never held back, so they have the time that other records may be.

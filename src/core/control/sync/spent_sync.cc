@@ -46,12 +46,13 @@ bool SpentSync::has_place_for(const Attestation& attestation) const {
                                       std::ranges::count(round->second, attestation.signer, &Attestation::signer) == 0);
 }
 
-void SpentSync::on_attestation(RouterId from, const pb::Signed& envelope) {
+Rejection SpentSync::on_attestation(RouterId from, const pb::Signed& envelope) {
   auto attestation = Attestation::read(envelope);
-  if (!attestation) return counters_.count(Reject::kMalformed);
-  if (!has_place_for(*attestation) || is_void(*attestation)) return;
-  if (!attestation->is_true(self_.operator_key)) return counters_.count(Reject::kBadSignature);
+  if (!attestation) return counters_.reject(Reject::kMalformed);
+  if (!has_place_for(*attestation) || is_void(*attestation)) return std::nullopt;
+  if (!attestation->is_true(self_.operator_key)) return counters_.reject(Reject::kBadSignature);
   gather(std::move(*attestation), from);
+  return std::nullopt;
 }
 
 // What a full stream refuses is not sent again: the next round says it all.
@@ -90,18 +91,20 @@ void SpentSync::ask_if_short() {
   }
 }
 
-void SpentSync::on_proof(const pb::Proof& proof) {
+Rejection SpentSync::on_proof(const pb::Proof& proof) {
   if (std::cmp_greater(proof.attestations_size(), SpentProof::most_attestations(ledger_.f())))
-    return counters_.count(Reject::kOutOfWindow);
+    return counters_.reject(Reject::kOutOfWindow);
   SpentProof::Attestations offered;
   for (const pb::Signed& envelope : proof.attestations()) {
     auto one = Attestation::read(envelope);
-    if (!one) return counters_.count(Reject::kMalformed);
+    if (!one) return counters_.reject(Reject::kMalformed);
     if (!is_void(*one)) offered.push_back(std::move(*one));
   }
-  if (!proof_.would_gain(offered, ledger_.f())) return;
+  if (!proof_.would_gain(offered, ledger_.f())) return std::nullopt;
   const auto is_true = [&](const Attestation& one) { return one.is_true(self_.operator_key); };
-  std::ranges::all_of(offered, is_true) ? add(offered) : counters_.count(Reject::kBadSignature);
+  if (!std::ranges::all_of(offered, is_true)) return counters_.reject(Reject::kBadSignature);
+  add(offered);
+  return std::nullopt;
 }
 
 void SpentSync::add(const SpentProof::Attestations& offered) {

@@ -22,9 +22,9 @@ class SpentSync {
   // After a step of the clock.
   void on_return();
   void open(RouterId neighbor);
-  void on_attestation(RouterId from, const pb::Signed& envelope);
+  Rejection on_attestation(RouterId from, const pb::Signed& envelope);
   void on_wanted(RouterId from, uint32_t round);
-  void on_proof(const pb::Proof& proof);
+  Rejection on_proof(const pb::Proof& proof);
   void poll();
 
  private:
