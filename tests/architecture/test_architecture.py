@@ -78,6 +78,27 @@ def test_a_core_folder_includes_only_those_before_it_but_for_a_list():
     assert upward_includes() == {line for line in UPWARD_INCLUDES.read_text().splitlines() if not line.startswith("#")}
 
 
+def data_plane():
+    folders = (ROOT / "src/core" / name for name in ("boundary", "dataplane"))
+    return {path: path.read_text() for folder in folders for path in folder.rglob("*.*")}
+
+
+def test_the_data_plane_has_no_place_on_that_list():
+    assert [line for line in upward_includes() if line.startswith(("boundary", "dataplane"))] == []
+
+
+def test_the_data_plane_uses_no_public_key_and_parses_no_message():
+    """All of these lie in wire/ and crypto/, which it may include."""
+    costly = re.compile(r"wire::(sign|open|peek|parse|parse_control|certify)[<(]|is_signed_by|has_signed|shared_with"
+                        r"|\bself_?\.key\b|crypto::verify|NoiseKK(?!::Keys)|ParseFrom|[.>]message\(\)")
+    assert [path.name for path, text in data_plane().items() if costly.search(text)] == []
+    assert costly.search((ROOT / "src/core/control/neighbor/handshake.cc").read_text())
+
+
+def test_the_data_plane_has_at_most_12500_lines():
+    assert sum(len(text.splitlines()) for text in data_plane().values()) <= 12_500
+
+
 def test_no_folders_include_each_other_in_a_circle():
     graphlib.TopologicalSorter(folders_included()).prepare()
 

@@ -396,5 +396,15 @@ TEST(AGuidedSearch, TakesALinkThatIsCertifiedLater) {
   EXPECT_EQ(guide.search(topology, RouterId{0}, RouterId{2}, {}, counters), of({0, 3, 2}));
 }
 
+TEST(ACopyOfTheMap, IsNotReachedByALaterChange) {
+  Topology topology = mesh(kKite);
+  const Map& live = topology;
+  const Map copy = live;
+  topology.withdraw_links(Instant(2h), RouterId{1});
+  EXPECT_FALSE(is_up(live, of({0, 1, 2})));
+  EXPECT_TRUE(is_up(copy, of({0, 1, 2})));
+  EXPECT_LT(copy.revision(), live.revision());
+}
+
 }  // namespace
 }  // namespace tallymesh::routing

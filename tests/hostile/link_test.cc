@@ -255,6 +255,20 @@ TEST_F(ALinkThatKeepsOrder, GivesUpAHeldPacketWhenTheSessionEnds) {
   EXPECT_THAT(upstream_.given_up, ElementsAre(1, 2));
 }
 
+// A summary that was checked for one session is no evidence in the next.
+TEST_F(ALinkThatKeepsOrder, DropsAMessageThatWasMeantForAnEarlierSession) {
+  const auto send_in = [this](uint64_t session) {
+    return upstream_.link().execute(boundary::Send{
+        boundary::SessionId{session}, boundary::Send::By::kSummaries, as_bytes("summary"), {kDownstream}});
+  };
+  EXPECT_TRUE(send_in(1));
+  for (End* end : {&upstream_, &downstream_}) end->link().close("it was reset");
+  exchange(downstream_);
+  ASSERT_TRUE(upstream_.link().session());
+  EXPECT_FALSE(send_in(1));
+  EXPECT_TRUE(send_in(2));
+}
+
 TEST_F(ALinkThatKeepsOrder, HoldsNoReportAndNoControlMessage) {
   open_a_gap();
   upstream_.neighbor().send_message(as_bytes("news"));
