@@ -55,6 +55,8 @@ Handlers also return their rejection. The reader used to compare the router's co
 One case differs: a forged rival of an advertisement that waited for its certificate is no longer laid to whoever sent that certificate.
 
 The digests of 120 random scenarios are the same before the first step and after the last.
+One of them (seed 2) takes 1.896 billion instructions in place of 1.883, without the compiler's profile: 0.7% more. So the boundary is not yet free.
+The likely causes are about nine virtual calls for each packet at its ingress, and a search for the `Neighbor` at each message. Nothing was timed.
 
 ### Choices
 
