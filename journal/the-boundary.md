@@ -32,7 +32,7 @@ On one thread the table is the control plane's own objects and a queue is a virt
 | 4 | A worker closes an interval itself, after its last counts **and after the news of any session that began before**. Control signs or relays only what all workers have closed | more comes out than went in | `boundary.pml` | by the one thread |
 | 5 | Each message names its session, both ways. A worker drops a `Send` for one that has ended. **The worker dates a session,** as it goes on with the old one until it has the keys | a summary crosses a session that was not checked | `boundary.pml` | for `Send` |
 | 6 | Slews, steps and new boot ids apply at a barrier, with empty rings | the proof allows one clock | no | by the one thread |
-| 7 | The table holds only what is on disk, and reaches the workers well within the 250 ms of grace | a router refuses what another has passed | no | by the one thread |
+| 7 | The table holds only what is on disk, and reaches the workers well within the 250 ms of grace | a router refuses what another has passed | no | by the one thread; the simulator can delay it |
 | 8 | The table has a lease. If control does not renew it, workers close their links | a hung router forwards on, answers no summary, and is `lossy` | no | by the one thread |
 
 **The design lacked the parts in bold.** With rules 4 and 5 as first written, Spin found this in 24 steps. A signs "sent 0", and B's worker passes that up.
@@ -58,6 +58,21 @@ The digests of 120 random scenarios are the same before the first step and after
 One of them (seed 2) takes 1.896 billion instructions in place of 1.883, without the compiler's profile: 0.7% more. So the boundary is not yet free.
 The likely causes are about nine virtual calls for each packet at its ingress, and a search for the `Neighbor` at each message. Nothing was timed.
 
+### Late tables and late events
+
+With `tally sim fuzz --queue-delay-ms N`, a worker has its own copy of the table. Each copy, and each packet event, waits for a random time of up to N ms (`router/delayed_queues.h`).
+Link events, commands, outcomes and questions do not wait yet. Seeds 1 to 80, of which 53 fails without any delay too:
+
+| N | runs with wrong blame | other runs that fail |
+|---|---|---|
+| 20 | 0 | none |
+| 200 | 0 | 4 lose one to four packets in their first second |
+| 3,000 | 0 | 13 lose packets in their first second, 2 are out for 6 s, and 1 calls a sound link `unstable` |
+
+The early losses were not traced. Probably the simulator begins the traffic when the control planes have converged, and the workers lack that map.
+Even 3 s blames nobody, so these runs would not catch a broken rule 7: that needs a scenario of its own.
+Control's `refusal_of`, `is_steady_since` and keys read the worker's copy here, since the two share a context.
+
 ### Choices
 
 - **A base class for the map, and no second structure.** A table built for the worker would repeat every node in each of thousands of simulated routers. Nodes are already copied before they are written, so a copy of the base is an immutable snapshot.
@@ -70,4 +85,4 @@ The likely causes are about nine virtual calls for each packet at its ingress, a
 2. The same for the keys of `Keyring`, which control should own.
 3. Control still reads and calls the worker directly: `Neighbors` derives from `Links`, the tracer reads the log, the account shares `Segment` with the counters, and fast reroute reads the kept packets. Replace those by `Lookup`, `Counts`, `LinkReport`, `Received` and `Resend`, and then forbid `dataplane/` to `control/`.
 4. `Send` still answers whether there was room, and `link::Listener` still has three calls that only the handshake makes. `Session::tell_of_slowing` and the segments' summaries still write protobuf messages.
-5. Delay every queue in random scenarios, and plant a bug for each rule there. Put the rules into docs/protocol.md, and have a second reader try to break them.
+5. Delay the other queues too, make the delay a part of random scenarios, and plant a bug for each rule there. Put the rules into docs/protocol.md, and have a second reader try to break them.

@@ -12,13 +12,18 @@ namespace tallymesh::control {
 struct Context : count::Context {
   Context(const wire::Self& self, const Clock& clock, crypto::Random& random, Counters& counters,
           link::Neighbors& neighbors, const routing::Topology& topology, verdict::Ledger& ledger, Duration interval)
+      : Context(self, clock, random, counters, neighbors, topology, ledger, interval, {topology, ledger.excluded()}) {}
+  // For a worker whose table is a copy.
+  Context(const wire::Self& self, const Clock& clock, crypto::Random& random, Counters& counters,
+          link::Neighbors& neighbors, const routing::Topology& topology, verdict::Ledger& ledger, Duration interval,
+          boundary::Table table)
       : count::Context{.self = self,
                        .clock = clock,
                        .random = random,
                        .counters = counters,
                        .links = neighbors,
-                       .table = {topology, ledger.excluded()},
-                       .keys = {self, clock, topology,
+                       .table = table,
+                       .keys = {self, clock, table.map,
                                 [&self](const wire::Certificate& other) {
                                   return self.key.shared_with(other.exchange_key);
                                 }},

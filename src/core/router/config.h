@@ -1,6 +1,7 @@
 // What a router is told when it starts.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <string>
 #include <vector>
@@ -86,6 +87,8 @@ struct Boot {
   // The host's mark proves that `stored` has every write that was confirmed: see Host::mark_store.
   bool is_whole = false;
   std::shared_ptr<const wire::Roster> roster;  // may be null
+  // For the simulator: draws the wait of each thing that crosses between the planes. See router/delayed_queues.h.
+  std::function<Duration()> queue_delay{};
 };
 
 }  // namespace tallymesh

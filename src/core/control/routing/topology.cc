@@ -204,6 +204,7 @@ void Topology::note_denial(Instant now, RouterId witness, RouterId router) {
 }
 
 Node& Topology::writable(RouterId router) {
+  ++writes_;
   std::shared_ptr<Node>& held = nodes_[number(router)];
   if (held.use_count() != 1) held = std::make_shared<Node>(node(router));
   is_written_.resize(size());

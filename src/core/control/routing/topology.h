@@ -53,6 +53,8 @@ class Topology : public Map {
   };
   const std::map<RouterId, Denial>& denials() const { return denials_; }
 
+  // Grows with any change at all.
+  uint64_t writes() const { return writes_; }
   // How often a link has gone down.
   uint64_t failures() const { return failures_; }
   bool has_every_certificate() const { return certified_ == nodes_.size(); }
@@ -80,6 +82,7 @@ class Topology : public Map {
   std::map<RouterId, Denial> denials_;
   std::vector<wire::Certificate> kept_;
   mutable Names names_;
+  uint64_t writes_ = 0;
   uint64_t failures_ = 0;
   size_t certified_ = 0;  // nodes
   uint32_t highest_f_seen_ = 0;
