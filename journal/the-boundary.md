@@ -82,7 +82,7 @@ Control's `refusal_of`, `is_steady_since` and keys read the worker's copy here, 
 ## Next steps
 
 1. Put routes into the table: buckets, backups, claims, one rule for copies, and prefixes with their nearest owners. Byte counts go up as events. On a miss the worker holds a few packets and tells. That deletes `Questions`, and redraws every run.
-2. The same for the keys of `Keyring`, which control should own.
+2. The keys are done: `control::KeyExchange` agrees on them, and the worker's `Keyring` takes them by a command (`boundary/keys.h`). On one thread a miss is filled within its event. Apart, the packet that missed must be held.
 3. Control still reads and calls the worker directly: `Neighbors` derives from `Links`, the tracer reads the log, the account shares `Segment` with the counters, and fast reroute reads the kept packets. Replace those by `Lookup`, `Counts`, `LinkReport`, `Received` and `Resend`, and then forbid `dataplane/` to `control/`.
 4. `Send` still answers whether there was room, and `link::Listener` still has three calls that only the handshake makes. `Session::tell_of_slowing` and the segments' summaries still write protobuf messages.
 5. Delay the other queues too, make the delay a part of random scenarios, and plant a bug for each rule there. Put the rules into docs/protocol.md, and have a second reader try to break them.

@@ -1,7 +1,7 @@
 // src/core/audit's logs, tallies, reports and loss notes, called as forward::Forwarder calls them but without the
 // links.
 #include "control/audit/auditor.h"
-#include "control/context.h"
+#include "control/key_exchange.h"
 #include "operator/authority.h"
 #include "tallies/scheme.h"
 
@@ -53,6 +53,7 @@ struct Node final : link::Listener, verdict::Ledger::Listener {
   link::Neighbors links;
   verdict::Ledger ledger;
   control::Context context;
+  control::KeyExchange key_exchange{context};
   count::PacketLog log;
   count::LossNotes notes;
 };

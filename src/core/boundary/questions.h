@@ -4,8 +4,6 @@
 
 #include <absl/functional/function_ref.h>
 
-#include <functional>
-
 #include "boundary/outcomes.h"
 #include "wire/certificate.h"
 #include "wire/ip.h"
@@ -21,9 +19,6 @@ enum class Source {
 }  // namespace tallymesh::forward
 
 namespace tallymesh::boundary {
-
-// The secret that this router shares with that one. Empty if the certificate's key is unfit.
-using SharedSecret = std::function<std::optional<crypto::Secret>(const wire::Certificate&)>;
 
 // A route in an answer is valid until the next question.
 class Questions {

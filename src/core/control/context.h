@@ -23,10 +23,7 @@ struct Context : count::Context {
                        .counters = counters,
                        .links = neighbors,
                        .table = table,
-                       .keys = {self, clock, table.map,
-                                [&self](const wire::Certificate& other) {
-                                  return self.key.shared_with(other.exchange_key);
-                                }},
+                       .keys = {self, clock, table.map},
                        .interval = interval},
         neighbors(neighbors),
         topology(topology),

@@ -8,7 +8,7 @@
 #include "control/audit/investigation.h"
 #include "control/audit/link_watch.h"
 #include "control/audit/probation_store.h"
-#include "control/context.h"
+#include "control/key_exchange.h"
 #include "dataplane/count/tallies.h"
 
 namespace tallymesh::audit {
@@ -56,7 +56,8 @@ struct Auditor {
 
   // The tallies are polled by the forwarder, which sends their probes and reports.
   void poll() {
-    context.keys.prepare();
+    key_exchange.poll();
+    context.keys.poll();
     log.poll();
     notes.poll();
     segment_counters.poll();
@@ -97,6 +98,7 @@ struct Auditor {
   }
 
   control::Context context;
+  control::KeyExchange key_exchange{context};
   Holdoff holdoff{context.clock, context.random, context.topology, context.ledger};
   Penalty penalty{context.clock, context.links.overload(), context.self.id(),
                   [this](auto&&... verdict) { holdoff.declare(verdict...); }};

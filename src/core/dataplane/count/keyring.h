@@ -1,21 +1,29 @@
-// The key that this router shares with each other one, for seals, reports and notes. An exchange is costly, so it is
-// made once for each certificate.
+// The key that this router shares with each other one, for seals, reports and notes. The control plane agrees on them:
+// see boundary/keys.h.
 #pragma once
 
 #include "base/clock.h"
+#include "boundary/keys.h"
 #include "boundary/map.h"
-#include "boundary/questions.h"
 #include "wire/pair_key.h"
 
 namespace tallymesh::count {
 
 class Keyring {
  public:
-  Keyring(const wire::Self& self, const Clock& clock, const routing::Map& topology,
-          boundary::SharedSecret shared_secret)
-      : self_(self), clock_(clock), topology_(topology), shared_secret_(std::move(shared_secret)) {}
+  Keyring(const wire::Self& self, const Clock& clock, const routing::Map& topology)
+      : self_(self), clock_(clock), topology_(topology) {}
 
-  // Null if the router's certificate has not come yet.
+  // Before any key is asked for.
+  void tell(boundary::KeyEvents& events) { events_ = &events; }
+  void execute(const boundary::SetKey& command) {
+    const size_t other = number(command.certificate.id);
+    entries_.resize(std::max({entries_.size(), topology_.size(), other + 1}));
+    entries_[other].key = command.shared ? std::make_unique<wire::PairKey>(*command.shared) : nullptr;
+    entries_[other].next_serial = command.certificate.serial + 1;
+  }
+
+  // Null if the router's certificate has not come yet, or its key.
   const wire::PairKey* key_for(RouterId router) {
     wire::PairKey* key = agreed_with(router);
     if (key) key->set_time(clock_.packet_time());
@@ -35,25 +43,15 @@ class Keyring {
     if (other < entries_.size() && entries_[other].key) entries_[other].key->prefetch(ingress, egress, payload);
   }
 
-  // Agrees on a few keys ahead of their first packet. Left to the packets, a large mesh's key exchanges all fall into
-  // one turn, which is then long enough to look like a failure.
-  void prepare() {
-    if (!self_.certificate.has_prefixes) return;
-    const uint64_t seen = topology_.certificates_seen();
-    if (std::exchange(certificates_seen_, seen) != seen) unprepared_ = topology_.size();
-    if (unprepared_ == 0) return rest_idle_keys();
-    const uint64_t enough = crypto::work().key_exchanges + kPreparedAtOnce;
-    for (size_t looked = 0; looked < kLookedAtOnce && crypto::work().key_exchanges < enough; ++looked) {
-      unprepared_ -= unprepared_ > 0;
-      next_ = next_ + 1 < topology_.size() ? next_ + 1 : 0;
-      const wire::Certificate* certificate = topology_.certificate(wire::router_id(next_));
-      wire::PairKey* key = certificate && certificate->has_prefixes ? agreed_with(certificate->id) : nullptr;
-      if (key) key->rest_if_idle_since(clock_.packet_time() - kIdle);
+  // Lets a few idle keys rest.
+  void poll() {
+    for (size_t looked = 0; looked < std::min(kLookedAtOnce, entries_.size()); ++looked) {
+      next_ = next_ + 1 < entries_.size() ? next_ + 1 : 0;
+      if (entries_[next_].key) entries_[next_].key->rest_if_idle_since(clock_.packet_time() - kIdle);
     }
   }
 
  private:
-  static constexpr uint64_t kPreparedAtOnce = 4;
   static constexpr size_t kLookedAtOnce = 32;
   static constexpr Duration kIdle = 2s;
 
@@ -63,35 +61,26 @@ class Keyring {
     uint32_t certificates_seen = 0;  // when that was last compared
   };
 
-  void rest_idle_keys() {
-    for (size_t looked = 0; looked < kLookedAtOnce; ++looked) {
-      next_ = next_ + 1 < topology_.size() ? next_ + 1 : 0;
-      if (next_ < entries_.size() && entries_[next_].key)
-        entries_[next_].key->rest_if_idle_since(clock_.packet_time() - kIdle);
-    }
-  }
   wire::PairKey* agreed_with(RouterId router) {
     if (number(router) >= topology_.size()) return nullptr;
-    entries_.resize(topology_.size());
-    Entry& entry = entries_[number(router)];
+    if (entries_.size() < topology_.size()) entries_.resize(topology_.size());
     const auto seen = static_cast<uint32_t>(topology_.certificates_seen());
-    if (std::exchange(entry.certificates_seen, seen) != seen) renew(entry, router);
-    return entry.key.get();
+    if (std::exchange(entries_[number(router)].certificates_seen, seen) != seen) ask_for(router);
+    return entries_[number(router)].key.get();
   }
-  void renew(Entry& entry, RouterId router) const {
-    const auto& certificate = topology_.node(router).certificate;
-    if (!certificate || std::exchange(entry.next_serial, certificate->serial + 1) == certificate->serial + 1) return;
-    const auto shared = shared_secret_(*certificate);
-    entry.key = shared ? std::make_unique<wire::PairKey>(*shared) : nullptr;
+  void ask_for(RouterId router) {
+    const wire::Certificate* certificate = topology_.certificate(router);
+    if (!certificate || certificate->serial < entries_[number(router)].next_serial) return;
+    entries_[number(router)].next_serial = certificate->serial + 1;
+    events_->on(boundary::KeyMissing{*certificate});
   }
+
   const wire::Self& self_;
   const Clock& clock_;
   const routing::Map& topology_;
+  boundary::KeyEvents* events_ = nullptr;
   std::vector<Entry> entries_;
-  boundary::SharedSecret shared_secret_;
   size_t next_ = 0;
-  size_t unprepared_ = 0;  // routers still to be looked at, since a certificate last came
-  uint64_t certificates_seen_ = 0;
 };
 
 }  // namespace tallymesh::count
