@@ -27,6 +27,7 @@ int run_program(int argc, char** argv, AddCommands add_commands);
 void add_show_commands(CLI::App& app, int& status);
 void add_explain_commands(CLI::App& app, int& status);
 void add_inspect_commands(CLI::App& app, int& status);
+void add_trace_command(CLI::App& app, int& status);
 void add_diff_command(CLI::App& app, int& status);
 void add_watch_command(CLI::App& app, int& status);
 void add_respond_commands(CLI::App& app, int& status);

@@ -44,10 +44,13 @@ class KnownMesh(SmallMesh):
         for file in (folder / "mesh.yaml", self.keys / "operator.pub"):
             shutil.copy(file, self.desk)
 
+    def terms_of(self, name: str) -> Json:
+        return {"prefixes": ["10.9.0.0/16"]} if name == "y" else {}
+
     def settings_of(self, name: str, address: str) -> Json:
         self.listeners[name] = {key: f"{address}:{port + self.names.index(name)}" for key, port in FIRST_PORTS.items()}
         return {**super().settings_of(name, address), **self.listeners[name],
-                "noc_keys": {"desk": self.desk_key}}
+                "noc_keys": {"desk": self.desk_key}, "tun": ""}
 
     @property
     def awake(self) -> set[str]:

@@ -93,7 +93,9 @@ def test_each_subject_has_a_table_and_json(calm, subject):
 def test_a_table_holds_the_values_of_its_json(calm):
     rows = [[*link["ends"], str(link["cost"]), link["state"]] for link in calm.ask("show", "links")["links"]]
     assert len(rows) == 8
-    assert [line.split() for line in calm.run("show", "links").stdout.splitlines()[1:]] == rows
+    heading, *lines = [line.split() for line in calm.run("show", "links").stdout.splitlines()]
+    assert heading == "ENDS COST STATE DELAY_MS JITTER_MS LOSS_PERCENT LOAD_PERCENT".split()
+    assert [line[:-4] for line in lines] == rows  # those four figures change between the two questions
 
 
 def test_the_lab_is_found_in_the_working_folder_or_by_the_environment(calm, monkeypatch):

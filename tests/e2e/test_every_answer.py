@@ -72,10 +72,11 @@ def ask(at: Place, command: str) -> Json:
     """The answer, with the status as `exit`."""
     if special := {"watch": ask_watch, "web": ask_web, "evidence export": ask_evidence}.get(command):
         return special(at)
-    more = {"path": [at.names[0], "y"], "diff": [at.mesh.folder / "mesh.yaml", "--keys", at.mesh.keys]}
+    more = {"path": [at.names[0], "y"], "diff": [at.mesh.folder / "mesh.yaml", "--keys", at.mesh.keys],
+            "trace": ["10.1.0.1", "10.9.0.1", "--ingress", at.names[0]]}
     said = tally(*command.split(), *more.get(command, []), "--json", *at.options, check=False)
     reply = json.loads(said.stdout or "{}")
-    assert said.returncode in ((0, 1, 3) if command in ("agree", "path", "diff") else (0, 3)), said.stderr
+    assert said.returncode in ((0, 1, 3) if command in ("agree", "path", "diff", "trace") else (0, 3)), said.stderr
     assert reply.get("complete", False) == (said.returncode != 3) and (said.stderr or said.returncode != 3)
     return {**reply, "exit": said.returncode}
 
@@ -84,7 +85,8 @@ def must_be_complete(at: Place, command: str) -> bool:
     majority = at.mesh.majority()
     if command in OF_THE_MESH:
         return bool(majority & set(at.names) - at.liars)
-    return set(at.names) <= majority - at.liars and (command not in (CUSTOMER, "diff") or at.names == at.mesh.names)
+    takes_others = command in (CUSTOMER, "diff", "trace")
+    return set(at.names) <= majority - at.liars and (not takes_others or at.names == at.mesh.names)
 
 
 def owns_to_a_lack(at: Place, reply: Json) -> bool:

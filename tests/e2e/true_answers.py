@@ -59,6 +59,12 @@ def path(at: Place, reply: Json) -> None:
     assert bool(reply["routes"]) == ("y" in at.mesh.part_of(at.names[0])) == (reply["exit"] == 0)
 
 
+def trace(at: Place, reply: Json) -> None:
+    path(at, {**reply, "routes": [reply] if reply["routers"] else []})
+    assert [(hop["from"], hop["to"]) for hop in reply["hops"]] == list(zip(reply["routers"], reply["routers"][1:]))
+    assert set(reply["routers"]) <= at.believed() & at.mesh.awake
+
+
 def links(at: Place, reply: Json) -> None:
     states = {frozenset(row["ends"]): row.get("claim", row["state"]) for row in reply["links"]}
     assert set(states) == set(map(frozenset, at.mesh.links))
@@ -159,4 +165,4 @@ OF_EACH_ROUTER: dict[str, Check] = {
     "show status": status, "show neighbors": neighbors, "show routes": routes, "show segments": segments,
     "show protected": protected, "show drops": drops, "path": path}
 CUSTOMER = "explain --customer acme --since 1s"
-CHECKS = {**OF_THE_MESH, **OF_EACH_ROUTER, CUSTOMER: customer, "diff": diff}
+CHECKS = {**OF_THE_MESH, **OF_EACH_ROUTER, CUSTOMER: customer, "diff": diff, "trace": trace}

@@ -70,7 +70,7 @@ void Coverage::set_empty(bool has_gaps) {
 std::string Coverage::shortfall() const {
   if (heard_ == 0 || (support_ && support_->may_be_behind())) return "the answer may be behind; ask another router";
   if (!cuts_.empty()) return "the answer is not complete: a list is cut";
-  if (subject_ == Of::kMesh) return "";
+  if (subject_ == Of::kMesh && unknown_ == 0) return "";
   if (!silent_.empty()) return "the answer is not complete: not every router answered";
   if (!heard_convicts_.empty()) return "the answer may be false: it rests on the word of a convict";
   if (const size_t lacking = std::max(unknown_, is_meant_as_whole_ ? not_asked_ : 0); lacking > 0)

@@ -1,7 +1,9 @@
 #include "daemon/api/commands.h"
 
+#include <netinet/icmp6.h>
 #include <netinet/ip.h>
 #include <netinet/ip6.h>
+#include <netinet/ip_icmp.h>
 #include <netinet/udp.h>
 
 #include "base/codec.h"
@@ -24,22 +26,42 @@ wire::Address address_in(const std::string& text) {
   throw BadInput("'" + text + "' is not an IP address");
 }
 
-Buffer empty_udp_packet(const wire::Address& source, const wire::Address& destination) {
+uint8_t protocol_in(const std::string& name, bool is_ipv4) {
+  if (name == "udp") return IPPROTO_UDP;
+  if (name == "tcp") return IPPROTO_TCP;
+  if (name == "icmp") return is_ipv4 ? uint8_t{IPPROTO_ICMP} : uint8_t{IPPROTO_ICMPV6};
+  throw BadInput("the protocol is udp, tcp or icmp");
+}
+
+uint16_t port_in(const Json& request, const char* key) {
+  const int64_t port = request.value(key, int64_t{0});
+  if (port < 0 || port > UINT16_MAX) throw BadInput("a port lies between 0 and 65535");
+  return htons(port);
+}
+
+// As much of one as decides its route. TCP has its ports where UDP has, and ICMP an echo request's type.
+Buffer packet_of_flow(const Json& request) {
+  const wire::Address source = address_in(request.at("source"));
+  const wire::Address destination = address_in(request.at("destination"));
   if (wire::is_ipv4(source) != wire::is_ipv4(destination)) throw BadInput("give two IPv4 or two IPv6 addresses");
+  const uint8_t protocol = protocol_in(request.value("protocol", "udp"), wire::is_ipv4(source));
   Buffer packet;
   if (wire::is_ipv4(source)) {
     put(packet, iphdr{.ihl = 5,
                       .version = 4,
                       .tot_len = htons(sizeof(iphdr) + sizeof(udphdr)),
-                      .protocol = IPPROTO_UDP,
+                      .protocol = protocol,
                       .saddr = load<uint32_t>(&source[12]),
                       .daddr = load<uint32_t>(&destination[12])});
   } else {
-    put(packet, ip6_hdr{{{htonl(6U << 28), htons(sizeof(udphdr)), IPPROTO_UDP, 0}},
+    put(packet, ip6_hdr{{{htonl(6U << 28), htons(sizeof(udphdr)), protocol, 0}},
                         load<in6_addr>(source.data()),
                         load<in6_addr>(destination.data())});
   }
-  put(packet, udphdr{});
+  const uint16_t first = protocol == IPPROTO_ICMP     ? ICMP_ECHO
+                         : protocol == IPPROTO_ICMPV6 ? ICMP6_ECHO_REQUEST
+                                                      : port_in(request, "source_port");
+  put(packet, std::array<uint16_t, 4>{first, port_in(request, "destination_port")});
   return packet;
 }
 
@@ -72,7 +94,7 @@ Json events(const CommandTarget& target, const Json& request) {
 }
 
 Json route_of(const CommandTarget& target, const Json& request) {
-  const Buffer packet = empty_udp_packet(address_in(request.at("source")), address_in(request.at("destination")));
+  const Buffer packet = packet_of_flow(request);
   Json names = Json::array();
   for (const RouterId id : target.router.forecast_route(packet)) names.push_back(target.router.name_of(id));
   return {{"routers", names}};

@@ -195,6 +195,20 @@ void add_circuits(Families& all, const pb::Status& status) {
   add("sent_bytes_total", "Bytes sent on the circuit, as on the wire.", &Circuit::bytes_sent);
 }
 
+// A figure that is not measured has no series.
+void add_link_figures(Families& all, const pb::Status& status) {
+  using Link = pb::Neighbor;
+  const auto add = [&](const std::string& name, const std::string& help, auto has, auto value, double unit) {
+    Family family(all, "tallymesh_link_" + name, help);
+    for (const Link& link : status.neighbors()) {
+      if (std::invoke(has, link)) family.add(unit * std::invoke(value, link), {{"neighbor", link.name()}});
+    }
+  };
+  add("delay_seconds", "Half of the round trip, idle or not.", &Link::has_delay_ms, &Link::delay_ms, 1e-3);
+  add("jitter_seconds", "Of what comes from the neighbour.", &Link::has_jitter_ms, &Link::jitter_ms, 1e-3);
+  add("loss_ratio", "Of the neighbour's datagrams, over about a minute.", &Link::has_loss, &Link::loss, 1);
+}
+
 void add_links(Families& all, const pb::Status& status) {
   using Link = pb::Neighbor;
   const auto add = [&](const std::string& name, const std::string& help, auto value) {
@@ -210,6 +224,9 @@ void add_links(Families& all, const pb::Status& status) {
   add("data_bytes_total", "Customers' bytes sent on the link.", &Link::data_bytes);
   add("repairs_total", "Datagrams sent again on the link.", &Link::datagrams_repaired);
   add("queue_drops_total", "Packets dropped from the link's full queue.", &Link::queue_drops);
+  add("datagrams_arrived_total", "Datagrams that came from the neighbour.", &Link::datagrams_arrived);
+  add("datagrams_lost_total", "Those that did not, whether or not they were repaired.", &Link::datagrams_lost);
+  add_link_figures(all, status);
   add_circuits(all, status);
 }
 

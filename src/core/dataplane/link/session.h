@@ -132,6 +132,7 @@ class Session {
   Duration round_trip() const { return send_window_.round_trip(); }
   // Empty until each end has heard the other's time.
   std::optional<ClockReading> clock_reading() const;
+  const WireDelay& wire_delay() const { return wire_delay_; }
 
  private:
   bool is_idle() const;
@@ -253,6 +254,7 @@ class Session {
   std::array<uint64_t, 2> earlier_counters_{};  // the highest, at the last two ticks
   Ticker counter_ticks_{Circuits::kWidestSpread};
   HeededSlowdown slowdown_;
+  WireDelay wire_delay_;
   std::deque<uint64_t> chunks_in_flight_;  // their numbers
 };
 

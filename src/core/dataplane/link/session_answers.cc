@@ -44,6 +44,7 @@ void Session::on_fresh(const wire::Footer& footer, bool is_news) {
     lag_in_ = context_.clock.packet_time() - *footer.time;
   if (footer.time) peers_shift_ = footer.shift;
   if (footer.lag) lag_out_ = footer.lag;
+  if (footer.time && footer.lag && lag_in_) wire_delay_.on_time(*lag_in_, *footer.lag);
   is_peer_caught_up_ = footer.is_caught_up;
   if (footer.probe) send_empty(false);
 }

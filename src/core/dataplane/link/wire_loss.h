@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "base/limits.h"
+#include "dataplane/link/wire_figures.h"
 
 namespace tallymesh::link {
 
@@ -17,12 +18,14 @@ class WireLoss {
   void on_arrival(uint64_t advance, Duration silence = 0s) {
     const double excess = static_cast<double>(advance) * (1 - limits::kSoundWireLoss) - 1;
     all_.unjudged += excess;
+    count_.on_arrival(advance);
     if (advance <= limits::kLeastCutDatagrams || silence < limits::kShortestCut) scattered_.unjudged += excess;
   }
 
   // About once a second, which is far longer than a datagram stays overtaken. True for an offence.
   bool judge() {
     constexpr double kHalf = limits::kWireStrike / 2;
+    count_.settle();
     all_.settle();
     scattered_.settle();
     if (all_.sum < limits::kWireStrike) return false;
@@ -35,11 +38,13 @@ class WireLoss {
   bool was_cut() const { return was_cut_; }
   // Before judge(), if this router's own socket may have dropped them.
   void excuse() {
+    count_.excuse();
     for (Sum* one : {&all_, &scattered_}) one->unjudged = std::min(one->unjudged, 0.0);
   }
 
   // The link is then probed, so that it is judged, and cleared, even after its traffic has left.
   bool is_suspect() const { return all_.sum > limits::kWireStrike / 4; }
+  const LossCount& count() const { return count_; }
 
  private:
   struct Sum {
@@ -52,6 +57,7 @@ class WireLoss {
   Sum all_;
   Sum scattered_;  // without the cuts
   bool was_cut_ = false;
+  LossCount count_;
 };
 
 }  // namespace tallymesh::link
