@@ -55,7 +55,7 @@ One question is new, for the signed orders. It is put only if 2`f` routers or fe
 
 - A neighbour can still date a router's outage back, to before that router's start: no event of the router goes back so far. The row then names that neighbour.
 - A link that one end calls down is drawn so, and only the list says whose word that is.
-- `tally explain` does not filter full links by the map, so its "Cost" can have a name that a liar made up.
+- `tally explain` leaves out a full link unless its far end is a router of the mesh that, if it is heard, has that link too. A liar can still name one that is not heard.
 - Liars that are half of the routers asked can show an order that the operator has undone, as their word, until the time that was signed runs out. A lone one also draws the map, with its drains.
 - Accused segments may close the last way while the map is still joined. The page then has only the loss.
 - The last known state ends with `tally web`. If routers stop one by one, it is that of the last to answer.

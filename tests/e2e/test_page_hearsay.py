@@ -1,4 +1,5 @@
 """The page calls no router down that answers, and says whose word a row rests on."""
+import json
 import time
 from typing import Any
 
@@ -69,6 +70,17 @@ def test_only_the_maps_links_can_be_full(page: Page, mesh: SmallMesh) -> None:
         view = view_of(page)
         assert all(row[:2] != ["a", "c"] for row in view["loads"]) and "traitor" not in str(view)
         assert ["a", "c"] not in [one["routers"] for one in view["troubles"]]
+
+
+def test_explain_calls_no_link_full_that_a_liar_has_made_up(mesh: SmallMesh) -> None:
+    full = [{"name": name, "load": 5, "full": True, "state": "up"} for name in ("b", "c", "c, a traitor")]
+    liar = mesh.liar("a", on_status(lambda reply: reply.update(neighbors=full)))
+
+    def full_links() -> list[list[str]]:
+        answer = json.loads(tally("explain", "--json", *mesh.sockets(liar, *all_but("a")), check=False).stdout or "{}")
+        return [[one["from"], one["to"]] for one in answer.get("crowding", {}).get("full_links", [])]
+
+    wait_until(lambda: full_links() == [["a", "b"]])
 
 
 def test_an_order_that_only_a_liar_still_holds_is_its_word(page: Page, mesh: SmallMesh) -> None:
