@@ -29,6 +29,7 @@ void add_explain_commands(CLI::App& app, int& status);
 void add_inspect_commands(CLI::App& app, int& status);
 void add_trace_command(CLI::App& app, int& status);
 void add_diff_command(CLI::App& app, int& status);
+void add_whatif_command(CLI::App& app, int& status);
 void add_watch_command(CLI::App& app, int& status);
 void add_respond_commands(CLI::App& app, int& status);
 void add_drain_command(CLI::App& app, int& status);

@@ -37,10 +37,7 @@ Neighborhoods neighborhoods_of(const scenario::Topology& map) {
 }
 
 Neighborhoods read_neighborhoods(const std::string& file) {
-  const auto has_address = [](const Yaml& router) { return router.is_map() && router["address"]; };
-  const Yaml yaml = Yaml::load(file);
-  if (yaml.is_map() && std::ranges::any_of(yaml["routers"].items(), has_address))
-    return neighborhoods_of(read_mesh_file(file));
+  if (const Yaml yaml = Yaml::load(file); is_mesh_file(yaml)) return neighborhoods_of(read_mesh(yaml));
   return neighborhoods_of(scenario::load_topology(file));
 }
 

@@ -216,8 +216,14 @@ class MeshReader {
 
 }  // namespace
 
-std::vector<MeshRouter> read_mesh_file(const std::filesystem::path& file) {
-  const Yaml root = Yaml::load(file);
+bool is_mesh_file(const Yaml& root) {
+  const auto has_address = [](const Yaml& router) { return router.is_map() && router["address"]; };
+  return root.is_map() && std::ranges::any_of(root["routers"].items(), has_address);
+}
+
+std::vector<MeshRouter> read_mesh_file(const std::filesystem::path& file) { return read_mesh(Yaml::load(file)); }
+
+std::vector<MeshRouter> read_mesh(const Yaml& root) {
   root.allow_keys({"protocol", "settings", "routers", "links"});
   return MeshReader(root).routers();
 }

@@ -17,8 +17,13 @@ struct MeshRouter {
   bool names_routes = false;                  // else they are the other routers' prefixes
 };
 
-// Throws BadInput.
+class Yaml;
+
+// Unlike a topology or a scenario, it gives its routers addresses.
+bool is_mesh_file(const Yaml& root);
+// Both throw BadInput.
 std::vector<MeshRouter> read_mesh_file(const std::filesystem::path& file);
+std::vector<MeshRouter> read_mesh(const Yaml& root);
 
 // Where a NOC reaches each router, by name: nowhere without a `noc` setting. Throws BadInput, also if none has one.
 std::map<std::string, std::optional<Endpoint>> read_noc_addresses(const std::filesystem::path& file);

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "operator/mesh_file.h"
 #include "router/config.h"
 #include "scenario/addresses.h"
 #include "scenario/reading.h"
@@ -16,19 +17,26 @@ namespace {
 constexpr size_t kMaxStreams = 1000;
 constexpr double kMaxPps = 1e7;
 
-Topology read_inline_or_file(const Yaml& yaml) {
-  if (yaml.is_map()) return read_topology(yaml);
+Yaml inline_or_file(const Yaml& yaml) {
+  if (yaml.is_map()) return yaml;
   const auto file = yaml.path();
   if (!std::filesystem::is_regular_file(file)) {
     yaml.fail(fmt::format("there is no file {}; give its path relative to this scenario", file.string()));
   }
-  return load_topology(file);
+  return Yaml::load(file);
 }
 
-Protocol read_protocol(const Yaml& yaml) {
+void read_map(const Yaml& yaml, Scenario& scenario) {
+  scenario.topology = read_topology(yaml);
+  if (!is_mesh_file(yaml)) return;
+  const CertificateTerms terms = read_mesh(yaml).at(0).terms;
+  scenario.protocol.max_adjacent = terms.max_adjacent;
+  scenario.protocol.max_compromised = terms.max_compromised;
+}
+
+Protocol read_protocol(const Yaml& yaml, Protocol protocol) {
   yaml.allow_keys(
       {"k", "max_compromised", "interval_s", "dead_time_ms", "summaries_only", "observe_only", "require_ntp"});
-  Protocol protocol;
   if (const auto value = yaml["k"]) protocol.max_adjacent = value.integer(1, 3);
   if (const auto value = yaml["max_compromised"]) protocol.max_compromised = value.integer(1, 64);
   if (const auto value = yaml["interval_s"]) protocol.interval = read_seconds(value, 0.1);
@@ -120,13 +128,16 @@ std::map<std::string, double> read_expectations(const Yaml& yaml) {
 }
 
 Scenario read_scenario(const Yaml& yaml, std::optional<Topology> topology = std::nullopt) {
+  if (is_mesh_file(yaml))
+    yaml.fail(
+        "this is a mesh file, and has no traffic; write a scenario with 'duration_s', and this as its 'topology'");
   yaml.allow_keys({"name", "seed", "duration_s", "topology", "protocol", "network", "traffic", "events",
                    "operator_resumes", "expect"});
   Scenario scenario{.name = yaml.file().stem().string(), .duration = read_seconds(yaml["duration_s"], 0.1)};
   if (const auto value = yaml["name"]) scenario.name = value.text();
   if (const auto value = yaml["seed"]) scenario.seed = value.integer(0, INT64_MAX);
-  scenario.topology = topology ? std::move(*topology) : read_inline_or_file(yaml["topology"]);
-  if (const auto value = yaml["protocol"]) scenario.protocol = read_protocol(value);
+  topology ? void(scenario.topology = std::move(*topology)) : read_map(inline_or_file(yaml["topology"]), scenario);
+  if (const auto value = yaml["protocol"]) scenario.protocol = read_protocol(value, scenario.protocol);
   if (const auto value = yaml["network"]) scenario.network = read_network(value);
   if (const auto value = yaml["traffic"]) scenario.traffic = read_traffic(value, scenario);
   scenario.operator_resumes = yaml["operator_resumes"].boolean_or(false);

@@ -5,14 +5,18 @@
 #include <algorithm>
 
 #include "operator/circuits.h"
+#include "operator/mesh_file.h"
 #include "scenario/reading.h"
 
 namespace tallymesh::scenario {
 namespace {
 
-Node read_node(const Yaml& yaml) {
-  yaml.allow_keys({"name", "site", "lat", "lon", "customers"});
-  Node node{.name = read_name(yaml["name"])};
+constexpr Duration kUnknownDelay = 1ms;
+
+// A mesh file has more keys, which its own reader has checked, and may leave out costs and delays.
+Node read_node(const Yaml& yaml, bool is_mesh) {
+  if (!is_mesh) yaml.allow_keys({"name", "site", "lat", "lon", "customers"});
+  Node node{.name = read_name(yaml["name"]), .customers = !is_mesh || !yaml["prefixes"].items().empty()};
   if (const auto site = yaml["site"]) node.site = site.text();
   if (const auto lat = yaml["lat"]) node.lat = lat.number(-90, 90);
   if (const auto lon = yaml["lon"]) node.lon = lon.number(-180, 180);
@@ -20,15 +24,15 @@ Node read_node(const Yaml& yaml) {
   return node;
 }
 
-Link read_link(const Yaml& yaml, const Topology& topology) {
-  yaml.allow_keys({"ends", "cost", "delay_ms", "capacity_mbps", "circuits", "source_ports"});
+Link read_link(const Yaml& yaml, const Topology& topology, bool is_mesh) {
+  if (!is_mesh) yaml.allow_keys({"ends", "cost", "delay_ms", "capacity_mbps", "circuits", "source_ports"});
   const auto ends = yaml["ends"].items();
   if (ends.size() != 2) yaml.fail("a link has two ends; write ends: [a, b]");
   Link link{.ends = {read_router(ends[0], topology), read_router(ends[1], topology)}};
   if (link.ends[0] == link.ends[1]) yaml.fail("this link joins a router to itself; remove it");
   if (topology.link_between(link.ends[0], link.ends[1])) yaml.fail("these two are linked already; keep one link");
-  link.cost = yaml["cost"].integer(1, UINT16_MAX);
-  link.delay = read_milliseconds(yaml["delay_ms"]);
+  link.cost = is_mesh && !yaml["cost"] ? 1 : yaml["cost"].integer(1, UINT16_MAX);
+  link.delay = is_mesh && !yaml["delay_ms"] ? kUnknownDelay : read_milliseconds(yaml["delay_ms"]);
   if (const auto capacity = yaml["capacity_mbps"]) link.capacity_bps = read_capacity(capacity);
   link.circuits = read_circuits(yaml);
   if (!link.circuits.empty()) link.capacity_bps = wire::capacity_of(link.circuits);
@@ -102,16 +106,17 @@ RouterId read_router(const Yaml& yaml, const Topology& topology) {
 }
 
 Topology read_topology(const Yaml& yaml) {
-  yaml.allow_keys({"routers", "links"});
+  const bool is_mesh = is_mesh_file(yaml);
+  is_mesh ? void(read_mesh(yaml)) : yaml.allow_keys({"routers", "links"});
   const auto routers = yaml["routers"].items();
   if (routers.size() < 2 || routers.size() > UINT16_MAX) yaml["routers"].fail("list from 2 to 65,535 routers");
   Topology topology;
   for (const Yaml& entry : routers) {
-    Node node = read_node(entry);
+    Node node = read_node(entry, is_mesh);
     if (topology.find(node.name)) entry.fail(fmt::format("there are two routers '{}'; rename one", node.name));
     topology.add_router(std::move(node));
   }
-  for (const Yaml& entry : yaml["links"].items()) topology.add_link(read_link(entry, topology));
+  for (const Yaml& entry : yaml["links"].items()) topology.add_link(read_link(entry, topology, is_mesh));
   if (const auto lost = first_unreachable(topology)) {
     routers[number(*lost)].fail(fmt::format("no path joins '{}' to '{}'; add a link, or remove the router",
                                             topology[*lost].name, topology[RouterId{0}].name));

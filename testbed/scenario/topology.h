@@ -56,7 +56,7 @@ class Topology {
   std::map<std::string, RouterId, std::less<>> ids_by_name_;
 };
 
-// Throws BadInput.
+// A topology file, or a mesh file. Throws BadInput.
 Topology load_topology(const std::filesystem::path& file);
 
 }  // namespace tallymesh::scenario

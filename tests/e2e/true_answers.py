@@ -130,6 +130,11 @@ def diff(at: Place, reply: Json) -> None:
     assert (reply["exit"], reply["equal"]) == (0, sorted(at.mesh.names))
 
 
+def whatif(at: Place, reply: Json) -> None:
+    assert at.hears_the_mesh()
+    assert (reply["exit"], sorted(row["router"] for row in reply["routers"])) == (0, sorted(at.mesh.names))
+
+
 def evidence(at: Place, reply: Json) -> None:
     assert (len(reply["files"]), reply["exit"]) == (len(at.mesh.convicts), 0 if at.mesh.convicts else 2)
     for name, file in zip(sorted(at.mesh.convicts), reply["files"]):
@@ -165,4 +170,4 @@ OF_EACH_ROUTER: dict[str, Check] = {
     "show status": status, "show neighbors": neighbors, "show routes": routes, "show segments": segments,
     "show protected": protected, "show drops": drops, "path": path}
 CUSTOMER = "explain --customer acme --since 1s"
-CHECKS = {**OF_THE_MESH, **OF_EACH_ROUTER, CUSTOMER: customer, "diff": diff, "trace": trace}
+CHECKS = {**OF_THE_MESH, **OF_EACH_ROUTER, CUSTOMER: customer, "diff": diff, "whatif": whatif, "trace": trace}

@@ -12,6 +12,7 @@
 #include "operator/status_parts.h"
 #include "operator/yaml.h"
 #include "wire/certificate.h"
+#include "wire/traffic.pb.h"
 
 namespace tallymesh {
 namespace {
@@ -141,6 +142,10 @@ Json credentials(const CommandTarget& target, const Json& /*request*/) {
           {"namesakes", hex(target.router.namesakes())}};
 }
 
+Json traffic(const CommandTarget& target, const Json& /*request*/) {
+  return {{"traffic", to_hex(as_bytes(target.router.traffic().SerializeAsString()))}};
+}
+
 Json running_files(const CommandTarget& target, const Json& /*request*/) { return describe_files(target.config); }
 
 Json operators_words(const CommandTarget& target, const Json& /*request*/) {
@@ -245,6 +250,7 @@ constexpr Command kCommands[] = {
     {"canvass", CommandKind::kQuestion, signed_query},
     {"certificates", CommandKind::kQuestion, certificates},
     {"declarations", CommandKind::kQuestion, declarations},
+    {"traffic", CommandKind::kQuestion, traffic},
     {"files", CommandKind::kQuestion, running_files},
 };
 

@@ -80,6 +80,11 @@ class Steering final : public count::Observer, public audit::Investigation::List
   // have lately been short of it. Amid stalls is as in link/overload.h.
   std::vector<Route> poll(bool is_lagging = false, bool is_cpu_scarce = false, bool is_amid_stalls = false);
 
+  // For the operator: visit(egress, buckets).
+  template <typename Visit>
+  void for_each_egress(Visit visit) const {
+    for (size_t id = 0; id < destinations_.size(); ++id) visit(wire::router_id(id), destinations_[id].buckets);
+  }
   const LossRate& loss() const { return loss_; }
   const Suspects& suspects() const { return suspects_; }
   Shunned& shunned() { return shunned_; }

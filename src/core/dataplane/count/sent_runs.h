@@ -113,6 +113,18 @@ class SentRuns {
   void for_each(Visit visit) const {
     for (const Run& run : runs_) visit(run.route, run.totals);
   }
+  // visit(egress, customer), for the latest packets on each route that no report has settled.
+  template <typename Visit>
+  void sample_customers(Visit visit) const {
+    constexpr size_t kLatest = 256;
+    for (const Run& run : runs_) {
+      if (run.customer.value_or(kAllCustomers) != kAllCustomers) visit(run.route.back(), *run.customer);
+      for (size_t at = run.pending.size() - std::min(run.pending.size(), kLatest); at < run.pending.size(); ++at) {
+        const Sent& sent = run.pending[at];
+        if (!sent.is_copy && sent.customer != kAllCustomers) visit(run.route.back(), sent.customer);
+      }
+    }
+  }
 
  private:
   struct Sent {
