@@ -85,7 +85,7 @@ def must_be_complete(at: Place, command: str) -> bool:
     majority = at.mesh.majority()
     if command in OF_THE_MESH:
         return bool(majority & set(at.names) - at.liars)
-    takes_others = command in (CUSTOMER, "diff", "trace")
+    takes_others = command in (CUSTOMER, "diff", "whatif", "trace")
     return set(at.names) <= majority - at.liars and (not takes_others or at.names == at.mesh.names)
 
 
