@@ -15,6 +15,7 @@ CORE = ["base", "crypto", "wire", "boundary", *(f"dataplane/{name}" for name in 
         "manage", "router"]
 CORE_LIBRARIES = ["base", "crypto", "wire", "router"]
 UPWARD_INCLUDES = Path(__file__).with_name("upward-includes.txt")
+DOWNWARD_INCLUDES = Path(__file__).with_name("downward-includes.txt")
 LAB_ONLY = ["attack", "checks", "lab", "node", "sim", "scenario"]
 
 # C functions are allowed by name, so that a new one has to be argued for here.
@@ -85,6 +86,19 @@ def data_plane():
 
 def test_the_data_plane_has_no_place_on_that_list():
     assert [line for line in upward_includes() if line.startswith(("boundary", "dataplane"))] == []
+
+
+def test_the_control_plane_reaches_the_data_plane_only_through_the_boundary_but_for_a_list():
+    core = ROOT / "src/core"
+    found = {f"{path.relative_to(core)} {name}"
+             for folder in ("control", "manage") for path in (core / folder).rglob("*.*")
+             for name in re.findall(r'^#include "(dataplane/.*)"', path.read_text(), re.M)}
+    assert found == {line for line in DOWNWARD_INCLUDES.read_text().splitlines() if not line.startswith("#")}
+
+
+def test_a_worker_includes_nothing_of_the_control_plane():
+    for name in ("worker.h", "worker.cc", "config.h", "host.h"):
+        assert not re.search(r'#include "(control|manage|router/parts)', (ROOT / "src/core/router" / name).read_text())
 
 
 def test_the_data_plane_uses_no_public_key_and_parses_no_message():

@@ -27,11 +27,11 @@ class AnAccount : public testing::Test {
   }
   // Waits until the interval that is next in turn has closed, and returns all of a's debits.
   int64_t compare(OverflowReports overflow_reports = {}) {
-    while (own_.segment_counters.closed() <= next_) chain_.wait(Chain::kStep);
+    while (chain_[0].tallies.segment_counters.closed() <= next_) chain_.wait(Chain::kStep);
     const count::Span span{next_, next_ + 1};
-    count::SegmentCounters& far = chain_[kFarEnd].auditor.segment_counters;
+    count::SegmentCounters& far = chain_[kFarEnd].tallies.segment_counters;
     accounts_.close(segment());
-    accounts_.compare(segment(), span, own_.segment_counters.summarise(segment(), span),
+    accounts_.compare(segment(), span, chain_[0].tallies.segment_counters.summarise(segment(), span),
                       far.summarise(*far.find_or_admit(route({2, 1, 0})), span), overflow_reports);
     if (is_settled()) next_ = chain_.interval();
     int64_t debits = 0;
@@ -65,7 +65,7 @@ class AnAccount : public testing::Test {
     send(10, 10);
     fail_a_link();
   }
-  count::Segment& segment() { return *own_.segment_counters.find(chain_.whole()); }
+  count::Segment& segment() { return *chain_[0].tallies.segment_counters.find(chain_.whole()); }
   bool is_settled() { return std::ranges::all_of(segment().entries, &count::Entry::is_settled); }
   std::vector<std::string> verdicts() {
     chain_.wait(Chain::kStep);
@@ -74,7 +74,7 @@ class AnAccount : public testing::Test {
 
   Chain chain_{3};
   Auditor& own_ = chain_[0].auditor;
-  Accounts accounts_{own_.context, own_.segment_counters, own_.overflows, own_.guarantees, own_.penalty};
+  Accounts accounts_{own_.context, own_.penalty};
   count::Interval next_ = chain_.interval();
 };
 
@@ -192,7 +192,7 @@ TEST_F(AnAccount, WaitsForADeclarationOnlyOnce) {
 TEST_F(AnAccount, IsUnstableIfAnInnerRouterHasForgottenItsOverflow) {
   use_up_the_burst();
   send(1000, 100);
-  const OverflowReports overflow_reports{.undeclared = count::Overflows::kAnyNumber, .is_forgotten = true};
+  const OverflowReports overflow_reports{.undeclared = count::kAnyNumber, .is_forgotten = true};
   compare(overflow_reports);
   chain_.wait(limits::kObjections * limits::kSummaryRetry);
   EXPECT_EQ(compare(overflow_reports), 0);
@@ -334,7 +334,7 @@ TEST_F(AnAccount, LaysOnlySoManyOutagesToItsOwnPauses) {
   for (int outage = 0; outage < limits::kOutagesWhileBehind; ++outage) {
     EXPECT_THAT(verdicts(), IsEmpty());
     chain_.clock.advance(chain_.clock.now() + 2 * limits::kNoticeablePause);
-    chain_[0].links.measure_load();
+    chain_[0].worker_links.measure_load();
     send(10, 10);
     fail_a_link();
   }

@@ -71,7 +71,7 @@ TEST(Congested, IsSignedForInRuns) {
   query.add_items(wire::run_item(ids));
   const control::Context& context = chain[0].auditor.context;
   NoOrders listener;
-  const Orders orders(context.self, context.clock, context.counters, context.neighbors, context.ledger, listener);
+  const Orders orders(context.self, context.clock, context.counters, context.links, context.ledger, listener);
   const auto answer = QueryAnswers(context, at(chain, 0), orders).answer(as_bytes(query.SerializeAsString()));
   const pb::Holding says = wire::peek<pb::Holding>(answer.value()).value();
   EXPECT_TRUE(wire::holds(says, 0));

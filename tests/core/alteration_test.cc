@@ -1,8 +1,8 @@
 // Promise 2 for altered packets, on the segment a, b, c. Only summaries are at work here.
 #include <gmock/gmock.h>
 
+#include "boundary/sample.h"
 #include "core/chain.h"
-#include "dataplane/count/sample.h"
 
 namespace tallymesh::audit {
 namespace {

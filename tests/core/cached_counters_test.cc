@@ -28,7 +28,7 @@ TEST(CounterCache, GrowEachTimeTheyWereFullButOnlyUpToABound) {
 class ASegmentCountersWithCachedCounters : public testing::TestWithParam<int> {
  protected:
   pb::Summary summary_at(const Route& segment) {
-    SegmentCounters& segment_counters = chain_[number(segment.front())].auditor.segment_counters;
+    SegmentCounters& segment_counters = chain_[number(segment.front())].tallies.segment_counters;
     return segment_counters.summarise(*segment_counters.find(segment), {interval_, interval_ + 1});
   }
 
@@ -65,14 +65,14 @@ class ASegmentCountersWithPlaces : public testing::TestWithParam<bool> {
     wire::FrameMetadata metadata;
     for (size_t at = 0; at < kRouters; ++at) {
       if ((at < 3) == GetParam()) places_[at] = {};
-      SegmentCounters& segment_counters = chain_[at].auditor.segment_counters;
+      SegmentCounters& segment_counters = chain_[at].tallies.segment_counters;
       if (at > 0) segment_counters.on_arrival(packet, at, metadata, places_[at]);
       if (at + 1 < kRouters)
         segment_counters.on_departure(packet, at, /*is_barred=*/random_() % 20 == 0, metadata, places_[at]);
     }
   }
   pb::Summary summary_at(const Route& segment, Span span) {
-    SegmentCounters& segment_counters = chain_[number(segment.front())].auditor.segment_counters;
+    SegmentCounters& segment_counters = chain_[number(segment.front())].tallies.segment_counters;
     return segment_counters.summarise(*segment_counters.find(segment), span);
   }
 

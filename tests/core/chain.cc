@@ -33,11 +33,17 @@ wire::Self self_of(uint8_t router, size_t routers, uint32_t k) {
 Chain::Node::Node(Chain& chain, wire::Self who)
     : self(std::move(who)),
       random(crypto::Secret{static_cast<uint8_t>(self.id())}),
-      links({self, chain.clock, random, counters, *this, 250ms, 1472}),
       ledger(self, chain.clock, counters, *this),
+      worker_links({self, chain.clock, random, counters, *this, 250ms, 1472}, links),
+      links({self, chain.clock, random, counters, *this}, worker_links),
+      context{{self, chain.clock, random, counters, {chain.topology, ledger.excluded()}, 3s, 250ms},
+              worker_links,
+              {self, chain.clock, chain.topology}},
+      tallies(context, *this, auditor.investigation),
       table(self.id(), chain.clock, counters, chain.topology, ledger.excluded()),
-      auditor({self, chain.clock, random, counters, links, chain.topology, ledger, 3s}, table, *this, *this),
+      auditor({self, chain.clock, random, counters, links, tallies, chain.topology, ledger, 3s}, table, *this),
       chain_(chain) {
+  context.keys.tell(auditor.key_exchange);
   auditor.forget();
   links.set_caught_up();
   links.set_filter([this](RouterId to, pb::Control& message) {
@@ -54,18 +60,19 @@ std::vector<std::string> Chain::Node::verdicts() const {
 }
 
 void Chain::Node::poll() {
-  links.measure_load();
+  worker_links.measure_load();
+  links.tell_of_shortage();
   if (!is_disk_slow) ledger.on_stored(ledger.last_ticket());
   auditor.poll();
-  for (const auto& link : links.all()) {
-    link->on_synced();
-    links.of(*link).poll();
-  }
+  for (const auto& link : worker_links.all()) link->on_synced();
+  links.tend_handshakes();
+  worker_links.poll();
 }
 
 void Chain::Node::transmit(RouterId to, Bytes datagram) {
-  chain_.in_flight_.emplace_back(
-      [this, to, copy = Buffer(datagram.begin(), datagram.end())] { chain_[number(to)].links.on_datagram(copy); });
+  chain_.in_flight_.emplace_back([this, to, copy = Buffer(datagram.begin(), datagram.end())] {
+    chain_[number(to)].worker_links.on_datagram(copy);
+  });
 }
 
 void Chain::Node::on_durable(const verdict::Record& record, RouterId, const verdict::ExcludedSet&) {
@@ -103,12 +110,12 @@ Buffer Chain::packet(wire::Class traffic_class, Duration age) {
 void Chain::carry(Bytes frame, size_t first, size_t last, wire::FrameMetadata metadata) {
   const wire::Packet packet = wire::Packet::parse(frame).value();
   for (size_t position = first; position <= last; ++position) {
-    Auditor& auditor = nodes_.at(position)->auditor;
-    auditor.log.took(packet.header.route[position == 0 ? 0 : position - 1], packet);
-    if (position > 0 && !auditor.segment_counters.on_arrival(packet, position, metadata).has_room) return;
-    if (position + 1 == nodes_.size() || !auditor.segment_counters.on_departure(packet, position, false, metadata))
+    count::Tallies& tallies = nodes_.at(position)->tallies;
+    tallies.log.took(packet.header.route[position == 0 ? 0 : position - 1], packet);
+    if (position > 0 && !tallies.segment_counters.on_arrival(packet, position, metadata).has_room) return;
+    if (position + 1 == nodes_.size() || !tallies.segment_counters.on_departure(packet, position, false, metadata))
       return;
-    if (packet.header.traffic_class() == wire::Class::kProtected) auditor.guarantees.add(packet, position);
+    if (packet.header.traffic_class() == wire::Class::kProtected) tallies.guarantees.add(packet, position);
   }
 }
 
@@ -120,7 +127,7 @@ void Chain::overflow(int packets, size_t last, wire::Class traffic_class) {
   for (; packets > 0; --packets) {
     const Buffer frame = packet(traffic_class);
     carry(frame, 0, last);
-    nodes_.at(last)->auditor.overflows.add(wire::RouteHeader::parse(frame).value(), last);
+    nodes_.at(last)->tallies.overflows.add(wire::RouteHeader::parse(frame).value(), last);
   }
 }
 

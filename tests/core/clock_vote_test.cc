@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "dataplane/link/clock_reading.h"
+#include "boundary/clock_reading.h"
 
 namespace tallymesh::link {
 namespace {

@@ -73,7 +73,7 @@ class ACrowdOfSegments : public testing::Test {
   }
 
   Chain chain_{3};
-  count::SegmentCounters& segment_counters_ = chain_[0].auditor.segment_counters;
+  count::SegmentCounters& segment_counters_ = chain_[0].tallies.segment_counters;
 };
 
 TEST_F(ACrowdOfSegments, IsKeptATenthInEachPollAndAllWithinATick) {
@@ -179,7 +179,7 @@ TEST_F(ACrowdOfSegments, ThatFillsTheSegmentCountersHidesNoLossInOneThatWasThere
 }
 
 TEST_F(ACrowdOfSegments, ThatPassThroughHaveNeitherOverflowReportsNorGuaranteesBeyondTheRoomForThem) {
-  Auditor& auditor = chain_[0].auditor;
+  count::Tallies& tallies = chain_[0].tallies;
   const auto pass = [&](size_t index) {
     const Route way{wire::router_id(10 + index / 1000), RouterId{0}, wire::router_id(1000 + index % 1000)};
     Buffer frame;
@@ -187,9 +187,9 @@ TEST_F(ACrowdOfSegments, ThatPassThroughHaveNeitherOverflowReportsNorGuaranteesB
                            wire::header_time(chain_.clock.mesh()));
     frame.resize(100);
     const wire::Packet packet = wire::Packet::parse(frame).value();
-    auditor.overflows.add(packet.header, 1);
-    return std::pair(auditor.overflows.of(way, {chain_.interval(), chain_.interval() + 1}).all,
-                     auditor.guarantees.add(packet, 1));
+    tallies.overflows.add(packet.header, 1);
+    return std::pair(tallies.overflows.of(way, {chain_.interval(), chain_.interval() + 1}).all,
+                     tallies.guarantees.add(packet, 1));
   };
   for (size_t index = 0; index < limits::kMostInnerSegments; ++index) ASSERT_EQ(pass(index), std::pair(1U, true));
   EXPECT_EQ(pass(limits::kMostInnerSegments), std::pair(0U, false));
@@ -199,7 +199,7 @@ TEST_F(ACrowdOfSegments, ThatPassThroughHaveNeitherOverflowReportsNorGuaranteesB
 class ARouterWithAFullSegmentCounters : public testing::TestWithParam<size_t> {
  protected:
   void fill(bool is_full) {
-    chain_[GetParam()].auditor.segment_counters.set_room(is_full ? count::SegmentCounters::Room{0, 0}
+    chain_[GetParam()].tallies.segment_counters.set_room(is_full ? count::SegmentCounters::Room{0, 0}
                                                                  : count::SegmentCounters::Room());
   }
 
@@ -227,14 +227,12 @@ INSTANTIATE_TEST_SUITE_P(AtEachPlace, ARouterWithAFullSegmentCounters, testing::
 class AnEgressWithAFullSegmentCounters : public testing::Test {
  protected:
   void send_for_six_intervals(count::SegmentCounters::Room room) {
-    egress_.auditor.segment_counters.set_room(room);
+    egress_.tallies.segment_counters.set_room(room);
     for (int packets = 0; packets < 600; ++packets) {
       Buffer frame;
       wire::RouteHeader::put(frame, chain_.whole(), wire::run_id(1, wire::Class::kOrdinary), packets,
                              wire::header_time(chain_.clock.mesh()));
-      chain_[0]
-          .auditor.context.keys.key_for(RouterId{2})
-          ->seal(frame, Buffer(50, 0x45), wire::Sealed::kReal, BootId{1});
+      chain_[0].context.keys.key_for(RouterId{2})->seal(frame, Buffer(50, 0x45), wire::Sealed::kReal, BootId{1});
       chain_.carry(frame, 0, 1);
       forwarder_.on_frame(RouterId{1}, frame, {});
       if (packets % 100 == 99) chain_.wait(limits::kSummaryInterval);
@@ -247,8 +245,8 @@ class AnEgressWithAFullSegmentCounters : public testing::Test {
   steer::Steering steering_{egress_.self, chain_.clock, egress_.random, egress_.table, {}};
   forward::Customers customers_;
   int delivered_ = 0;
-  forward::Forwarder forwarder_{egress_.auditor.context,
-                                egress_.auditor.tallies(),
+  forward::Forwarder forwarder_{egress_.context,
+                                egress_.tallies,
                                 supervisor_,
                                 supervisor_,
                                 customers_,
@@ -292,7 +290,7 @@ double questions_that_meet(pb::Question question, bool does_a_answer = true) {
     wire::RouteHeader::put(frame, way, {}, turn, wire::header_time(chain.clock.mesh()));
     frame.resize(100);
     const wire::Packet packet = wire::Packet::parse(frame).value();
-    for (size_t at = 0; at < way.size(); ++at) chain[number(way[at])].auditor.log.took(way[at - (at > 0)], packet);
+    for (size_t at = 0; at < way.size(); ++at) chain[number(way[at])].tallies.log.took(way[at - (at > 0)], packet);
     chain[asker].auditor.tracer.ask(question, question == pb::MISSING ? packet.header.bytes : packet.bytes);
     chain.wait(40ms);
   }
@@ -330,7 +328,7 @@ class EndlessReports : public testing::Test, count::Observer, count::SentRuns::L
     }
   }
   void report(uint32_t first, uint32_t count, const wire::Anomalies& anomalies = {}) {
-    const wire::PairKey& key = *chain_[2].auditor.context.keys.key_for(RouterId{0});
+    const wire::PairKey& key = *chain_[2].context.keys.key_for(RouterId{0});
     const Buffer frame = wire::Report::write(chain_.whole(), run_, first, count, anomalies, key);
     tallies_.on_report(wire::Report::parse(frame).value());
   }
@@ -343,7 +341,7 @@ class EndlessReports : public testing::Test, count::Observer, count::SentRuns::L
   void on_link_failure(const Route&, size_t) override {}
 
   Chain chain_{3};
-  count::SentRuns tallies_{chain_[0].auditor.context, *this, *this};
+  count::SentRuns tallies_{chain_[0].context, *this, *this};
   wire::RunId run_{};
 };
 

@@ -58,7 +58,7 @@ TEST(AnExchange, OfAThinSegmentWaitsForFourIntervals) {
 
 // How often the account of the chain's segment is kept at its first router.
 int ticks_within(Chain& chain, Duration time) {
-  const count::Segment& segment = *chain[0].auditor.segment_counters.find(chain.whole());
+  const count::Segment& segment = *chain[0].tallies.segment_counters.find(chain.whole());
   int ticks = 0;
   for (; time > 0s; time -= limits::kAccountTick) {
     const uint16_t age = segment.entries.back().ticks;
@@ -76,7 +76,7 @@ TEST(AnIdleSegment, IsHardlyLookedAtWhileItSavesUpAndNotAtAllOnceItIsSettled) {
   chain.wait(7s);
   EXPECT_EQ(ticks_within(chain, 25s), 0);
   chain.wait(10s);
-  EXPECT_EQ(chain[0].auditor.segment_counters.size(), 0);
+  EXPECT_EQ(chain[0].tallies.segment_counters.size(), 0);
 }
 
 TEST(AnIdleSegment, WakesForAPacketAndIsNotCreditedForWhatFailedWhileItSlept) {
@@ -111,9 +111,9 @@ TEST(AnIdleSegment, IsNotForgottenForTimeInWhichALinkWasDown) {
   chain.wait(3min);
   chain.advertise(1, true);
   chain.wait(35s);
-  EXPECT_EQ(chain[2].auditor.segment_counters.size(), 1);
+  EXPECT_EQ(chain[2].tallies.segment_counters.size(), 1);
   chain.wait(1min);
-  EXPECT_EQ(chain[2].auditor.segment_counters.size(), 0);
+  EXPECT_EQ(chain[2].tallies.segment_counters.size(), 0);
 }
 
 TEST(AnExchange, AccusesASegmentThatAltersPackets) {
@@ -141,7 +141,7 @@ TEST(AnExchange, IsRepeatedEveryThreeSecondsAsNoEvidenceAndThenAllIsADebit) {
 TEST(AnExchange, IsNotRepeatedBehindASummaryOfItsOwnThatStillWaits) {
   Chain chain(3);
   chain.wait(kFirstOpening + limits::kSummaryInterval);
-  link::Session& session = *chain[1].links.find(RouterId{2})->session();
+  link::Session& session = *chain[1].worker_links.find(RouterId{2})->session();
   session.summaries().add(route({0, 2}), Buffer(1));
   const auto relay = [&](bool is_blind, uint32_t objections) {
     pb::Summary says;

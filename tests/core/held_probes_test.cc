@@ -30,7 +30,7 @@ void send_probes(Chain& chain, size_t probes, size_t first, size_t last) {
 TEST(AFewProbes, MakeNoSegmentAndNoSummary) {
   LargeMesh chain(4, 2);
   send_probes(chain, HeldProbes::kMost, 0, 3);
-  for (size_t position = 0; position < 4; ++position) EXPECT_EQ(chain[position].auditor.segment_counters.size(), 0);
+  for (size_t position = 0; position < 4; ++position) EXPECT_EQ(chain[position].tallies.segment_counters.size(), 0);
   chain.wait(40s);
   for (size_t position = 0; position < 4; ++position) EXPECT_EQ(chain[position].counters.summaries, 0);
 }
@@ -41,7 +41,7 @@ TEST(AFewProbes, AreInTheSummaryOfAnEndThatIsAsked) {
     LargeMesh chain(3);
     send_probes(chain, HeldProbes::kMost, 0, 2);
     chain.wait(gap);
-    SegmentCounters& far_end = chain[2].auditor.segment_counters;
+    SegmentCounters& far_end = chain[2].tallies.segment_counters;
     for (Entry& entry : far_end.find_or_admit(route({2, 1, 0}))->entries) entry.is_settled = false;
     chain.wait(40s);
     EXPECT_GT(chain[0].counters.summaries, 0);
@@ -52,8 +52,8 @@ TEST(AFewProbes, AreInTheSummaryOfAnEndThatIsAsked) {
 TEST(AFewProbes, AreCountedWithTheFirstPacketAsIfNoneHadWaited) {
   LargeMesh chain(3);
   const Span span{chain.interval(), chain.interval() + 3};
-  SegmentCounters& upstream = chain[0].auditor.segment_counters;
-  SegmentCounters& downstream = chain[2].auditor.segment_counters;
+  SegmentCounters& upstream = chain[0].tallies.segment_counters;
+  SegmentCounters& downstream = chain[2].tallies.segment_counters;
   send_probes(chain, 1, 0, 2);
   downstream.find_or_admit(route({2, 1, 0}));
   chain.wait(10s);
@@ -70,7 +70,7 @@ TEST(AFewProbes, AreStillCountedForAnEndThatAsksAfterALongOutage) {
   const Span span{chain.interval(), chain.interval() + 1};
   send_probes(chain, 1, 0, 2);
   chain.wait(2min);
-  SegmentCounters& upstream = chain[0].auditor.segment_counters;
+  SegmentCounters& upstream = chain[0].tallies.segment_counters;
   const pb::Summary summary = upstream.summarise(*upstream.find_or_admit(route({0, 1, 2})), span);
   EXPECT_THAT(summary.sent().by_interval(), testing::ElementsAre(1));
 }

@@ -8,8 +8,8 @@ namespace {
 
 class AnIdleLink : public testing::Test {
  protected:
-  link::Link& link() { return *chain_[0].links.find(RouterId{1}); }
-  link::Neighbor& neighbor() { return chain_[0].links.of(link()); }
+  link::Link& link() { return *chain_[0].worker_links.find(RouterId{1}); }
+  link::Neighbor& neighbor() { return *chain_[0].links.find(RouterId{1}); }
   uint64_t hellos() { return chain_[0].counters.control.hellos.count; }
   // So that the next hello is far off.
   void pass_a_hello() {
@@ -50,7 +50,7 @@ TEST_F(AnIdleLink, SavesUpNoBurst) {
   pass_a_hello();
   chain_.wait(5 * Chain::kStep);
   for (int packet = 0; packet < 500; ++packet) link().send_frame({}, chain_.packet(), 100);
-  neighbor().poll();
+  link().poll();
   EXPECT_LE(static_cast<double>(link().health().data_bytes),
             1500 + seconds(limits::kQueueBurst) * Chain::kCapacity / 8);
 }

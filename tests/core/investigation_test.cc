@@ -189,7 +189,7 @@ TEST_F(AnInvestigation, IsResumedFromTheEarliestAccusationOfALink) {
   ++as_found.epoch;
   investigation_.on_excluded(as_found);
   Buffer frame;
-  chain_[0].auditor.ingress.stamp(frame, chain_.whole(), {CustomerId{7}});
+  chain_[0].tallies.ingress.stamp(frame, chain_.whole(), {CustomerId{7}});
   chain_.wait(1s);
   EXPECT_THAT(suspects(), testing::IsSupersetOf({RouterId{2}, RouterId{3}}));
 }

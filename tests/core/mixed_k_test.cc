@@ -19,7 +19,7 @@ TEST(TwoDroppersThatShowTheFarEndsOldCertificate, AreExcluded) {
   for (int packet = 0; packet < 100; ++packet) {
     const Buffer frame = chain.packet();
     chain.carry(frame, 0, 0);
-    chain[2].auditor.segment_counters.on_arrival(wire::Packet::parse(frame).value(), 2, {});
+    chain[2].tallies.segment_counters.on_arrival(wire::Packet::parse(frame).value(), 2, {});
   }
   chain.wait(60s);
   EXPECT_THAT(chain[0].verdicts(), ElementsAre("lossy:a:b:c:d"));
@@ -31,7 +31,7 @@ TEST(AnInnerRouterWithTheOldK, NotesItsOverflowOnALongerSegment) {
     chain[inner].self.certificate.max_adjacent = 1;
     chain.overflow(100, inner);
     const count::Span span{chain.interval(), chain.interval() + 1};
-    EXPECT_EQ(chain[inner].auditor.overflows.of(chain.whole(), span).all, 100);
+    EXPECT_EQ(chain[inner].tallies.overflows.of(chain.whole(), span).all, 100);
   }
 }
 
@@ -42,9 +42,9 @@ bool is_kept_by_c(uint32_t k) {
   Buffer frame;
   wire::RouteHeader::put(frame, route({1, 2, 3}), {}, 0, {});
   frame.resize(1000);
-  for (int packet = 0; packet < 1000; ++packet) chain[2].auditor.guarantees.add(wire::Packet::parse(frame).value(), 1);
+  for (int packet = 0; packet < 1000; ++packet) chain[2].tallies.guarantees.add(wire::Packet::parse(frame).value(), 1);
   frame = chain.packet(wire::Class::kProtected);
-  return chain[2].auditor.guarantees.add(wire::Packet::parse(frame).value(), 2);
+  return chain[2].tallies.guarantees.add(wire::Packet::parse(frame).value(), 2);
 }
 
 TEST(AnInnerRouterWithTheOldK, KeepsTheFloorOfALongerSegment) {

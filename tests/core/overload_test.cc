@@ -1,4 +1,4 @@
-#include "dataplane/link/overload.h"
+#include "boundary/overload.h"
 
 #include <gtest/gtest.h>
 

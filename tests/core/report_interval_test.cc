@@ -16,7 +16,7 @@ class AThinRunInALargeMesh : public testing::Test, count::Observer, count::SentR
     says.set_up("\xff");
     chain_.topology.install(chain_.clock.now(), std::make_shared<wire::Certificate>(chain_[2].self.certificate), says,
                             {});
-    chain_[2].auditor.egress.set_sender([this](Bytes report) {
+    chain_[2].tallies.egress.set_sender([this](Bytes report) {
       ++reports_;
       tallies_.on_report(wire::Report::skim(report).value());
     });
@@ -28,7 +28,7 @@ class AThinRunInALargeMesh : public testing::Test, count::Observer, count::SentR
       Buffer frame;
       tallies_.stamp(frame, chain_.whole(), {.traffic_class = traffic_class});
       frame.resize(100);
-      if (arrive) chain_[2].auditor.egress.on_packet(wire::Packet::parse(frame).value(), 0s);
+      if (arrive) chain_[2].tallies.egress.on_packet(wire::Packet::parse(frame).value(), 0s);
     }
   }
   bool is_overdue() {
@@ -46,7 +46,7 @@ class AThinRunInALargeMesh : public testing::Test, count::Observer, count::SentR
   void on_link_failure(const Route&, size_t) override {}
 
   Chain chain_{3};
-  count::SentRuns tallies_{chain_[0].auditor.context, *this, *this};
+  count::SentRuns tallies_{chain_[0].context, *this, *this};
   int damages_ = 0;
 };
 

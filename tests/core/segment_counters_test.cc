@@ -11,12 +11,12 @@ using audit::route;
 using testing::ElementsAre;
 
 pb::Summary summary_of(Chain& chain, const Route& segment, Interval first, Interval intervals = 1) {
-  SegmentCounters& segment_counters = chain[number(segment.front())].auditor.segment_counters;
+  SegmentCounters& segment_counters = chain[number(segment.front())].tallies.segment_counters;
   return segment_counters.summarise(*segment_counters.find_or_admit(segment), {first, first + intervals});
 }
 
 std::pair<int, int> counted_and_undated(Chain& chain, const Route& segment) {
-  SegmentCounters& segment_counters = chain[number(segment.front())].auditor.segment_counters;
+  SegmentCounters& segment_counters = chain[number(segment.front())].tallies.segment_counters;
   segment_counters.post();
   std::pair<int, int> packets;
   for (const Entry& entry : segment_counters.find_or_admit(segment)->entries) {
@@ -30,7 +30,7 @@ TEST(TheSegmentCounters, CountsEverySegmentOfUpToKPlusTwoRoutersThatBeginsOrEnds
   Chain chain(7, 2);
   chain.send(1, 6);
   std::vector<Route> counted;
-  for (const Segment* segment : chain[3].auditor.segment_counters.segments()) counted.push_back(segment->route);
+  for (const Segment* segment : chain[3].tallies.segment_counters.segments()) counted.push_back(segment->route);
   EXPECT_THAT(counted, testing::UnorderedElementsAre(route({3, 4, 5}), route({3, 4, 5, 6}), route({3, 2, 1}),
                                                      route({3, 2, 1, 0})));
 }
@@ -66,7 +66,7 @@ TEST(TheSegmentCounters, GivesBothEndsTheSameSumsUnlessPacketsWereAltered) {
 
 // The marks with which the packet leaves that router.
 wire::FrameMetadata depart(Chain& chain, Bytes frame, size_t position, wire::FrameMetadata metadata = {}) {
-  EXPECT_TRUE(chain[position].auditor.segment_counters.on_departure(wire::Packet::parse(frame).value(), position, false,
+  EXPECT_TRUE(chain[position].tallies.segment_counters.on_departure(wire::Packet::parse(frame).value(), position, false,
                                                                     metadata));
   return metadata;
 }
@@ -124,7 +124,7 @@ TEST(TheSegmentCounters, NeverReopensAnIntervalThoughTheClockIsSlewedBack) {
   chain.wait(limits::kSummaryInterval + limits::kLongestLifetime);
   chain.clock.adjust(-limits::kSummaryInterval - limits::kLongestLifetime);
   wire::FrameMetadata metadata;
-  EXPECT_FALSE(chain[1].auditor.segment_counters.on_departure(wire::Packet::parse(frame).value(), 1, false, metadata));
+  EXPECT_FALSE(chain[1].tallies.segment_counters.on_departure(wire::Packet::parse(frame).value(), 1, false, metadata));
   EXPECT_EQ(summary_of(chain, route({1, 2, 3}), chain.interval()).sent().by_interval_size(), 0);
 }
 
@@ -167,7 +167,7 @@ TEST(TheSegmentCounters, SaysFromWhichIntervalItHasCountedAfterARestart) {
 
 TEST(TheSegmentCounters, KeepsNoRecordOfAnUncertifiedSegmentNorOfOneThatHasLongBeenIdle) {
   Chain chain(4);
-  SegmentCounters& segment_counters = chain[3].auditor.segment_counters;
+  SegmentCounters& segment_counters = chain[3].tallies.segment_counters;
   EXPECT_EQ(segment_counters.find_or_admit(route({3, 2, 0})), nullptr);
   Segment& too_long = *segment_counters.find_or_admit(route({3, 2, 1, 0}));  // for our k: it is kept only to answer
   EXPECT_EQ(segment_counters.summarise(too_long, {chain.interval(), chain.interval() + 1}).counted_from(),

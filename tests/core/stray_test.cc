@@ -15,12 +15,13 @@ constexpr count::Sender kVictim{.customer = CustomerId{8}, .length = 1000};
 class AForgery : public testing::Test {
  protected:
   AForgery() {
-    egress_.set_sender([this](Bytes report) { ingress_.ingress.on_report(wire::Report::skim(report).value()); });
+    egress_.set_sender(
+        [this](Bytes report) { chain_[0].tallies.ingress.on_report(wire::Report::skim(report).value()); });
   }
 
   Buffer send(count::Sender sender) {
     Buffer frame;
-    ingress_.ingress.stamp(frame, chain_.whole(), sender);
+    chain_[0].tallies.ingress.stamp(frame, chain_.whole(), sender);
     frame.resize(100);
     return frame;
   }
@@ -42,7 +43,7 @@ class AForgery : public testing::Test {
 
   Chain chain_{3};
   Auditor& ingress_ = chain_[0].auditor;
-  count::ReceivedRuns& egress_ = chain_[2].auditor.egress;
+  count::ReceivedRuns& egress_ = chain_[2].tallies.egress;
 };
 
 // The route may be barred before another packet or report can cross it.
@@ -78,7 +79,7 @@ TEST_F(AForgery, IsNoneIfTheEgressHasBootedSince) {
   EXPECT_FALSE(egress_.on_forged(wire::RouteHeader::parse(stale).value()));
   EXPECT_THAT(harm(), IsEmpty());
   Buffer fresh;
-  EXPECT_EQ(ingress_.ingress.stamp(fresh, chain_.whole(), kVictim), BootId{77});
+  EXPECT_EQ(chain_[0].tallies.ingress.stamp(fresh, chain_.whole(), kVictim), BootId{77});
   EXPECT_NE(wire::RouteHeader::parse(fresh)->run, wire::RouteHeader::parse(stale)->run);
 }
 
@@ -90,12 +91,12 @@ TEST_F(AForgery, CannotTakeTheIngressBackToAnEarlierBootByAnOldReport) {
     chain_[2].self.boot = boot;
     egress_.clear();
     forge(stale);
-    ingress_.ingress.on_report(wire::Report::skim(reports.back()).value());
+    chain_[0].tallies.ingress.on_report(wire::Report::skim(reports.back()).value());
   }
   send(kVictim);
-  ingress_.ingress.on_report(wire::Report::skim(reports.front()).value());
+  chain_[0].tallies.ingress.on_report(wire::Report::skim(reports.front()).value());
   Buffer fresh;
-  EXPECT_EQ(ingress_.ingress.stamp(fresh, chain_.whole(), kVictim), BootId{79});
+  EXPECT_EQ(chain_[0].tallies.ingress.stamp(fresh, chain_.whole(), kVictim), BootId{79});
 }
 
 TEST_F(AForgery, IsAnInventionIfTheRealPacketComesAfterAll) {

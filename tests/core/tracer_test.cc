@@ -26,7 +26,7 @@ class ATrace : public testing::Test {
 
   void lose_at(size_t position, Fate fate) {
     chain_.carry(frame_, 0, position);
-    chain_[position].auditor.log.lost(chain_.whole()[position - 1], wire::Packet::parse(frame_).value(), fate);
+    chain_[position].tallies.log.lost(chain_.whole()[position - 1], wire::Packet::parse(frame_).value(), fate);
   }
   void ask(Duration wait = 100ms) {
     tracer_.ask(pb::MISSING, wire::RouteHeader::parse(frame_).value().bytes);
@@ -40,8 +40,7 @@ class ATrace : public testing::Test {
   std::function<bool(RouterId from, RouterId to, pb::Control&)> on_control_;
   std::vector<Trouble> troubles_;
   Auditor& own_ = chain_[0].auditor;
-  Tracer tracer_{own_.context, own_.log, own_.penalty,
-                 [this](const Route&, size_t hop, bool is_contradiction, std::string_view) {
+  Tracer tracer_{own_.context, own_.penalty, [this](const Route&, size_t hop, bool is_contradiction, std::string_view) {
                    troubles_.emplace_back(hop, is_contradiction);
                  }};
 };

@@ -67,7 +67,7 @@ Recording record_a_segment(const PairKey& key) {
     chain.wait(3 * audit::Chain::kStep);
   }
   const auto summary = [&](const Route& segment) {
-    count::SegmentCounters& segment_counters = chain[number(segment.front())].auditor.segment_counters;
+    count::SegmentCounters& segment_counters = chain[number(segment.front())].tallies.segment_counters;
     return segment_counters.summarise(*segment_counters.find_or_admit(segment), {first, first + 2});
   };
   const auto sent = summary(audit::route({0, 1, 2})).sent();
@@ -87,7 +87,7 @@ Recording record_a_handshake() {
   for (size_t turn = 0; turn < 40 && recording.empty(); ++turn) {
     clock.advance(clock.now() + 10ms);
     End& end = ends[turn % 2];
-    end.neighbor().poll();
+    end.poll();
     for (const Buffer& datagram : end.sent) {
       if (datagram[0] == static_cast<uint8_t>(DatagramType::kGreeting)) append(greetings, datagram);
       if (datagram[0] == static_cast<uint8_t>(DatagramType::kSealed))

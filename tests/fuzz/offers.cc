@@ -3,13 +3,14 @@
 
 #include <fuzzer/FuzzedDataProvider.h>
 
+#include "dataplane/link/links.h"
 #include "fuzz.h"
 #include "idle_listener.h"
 
 namespace tallymesh {
 namespace {
 
-class Offerer final : fuzzing::IdleListener, link::Offers::Owner {
+class Offerer final : fuzzing::IdleListener, link::NeighborListener, link::Offers::Owner {
  public:
   explicit Offerer(Bytes script) : script_(script.data(), script.size()) {}
 
@@ -41,6 +42,7 @@ class Offerer final : fuzzing::IdleListener, link::Offers::Owner {
   void on_requested(RouterId, RouterId author) override {
     require(number(author) < offered_, "only what was offered is sent");
   }
+  bool is_dead_key(RouterId, uint32_t) const override { return false; }
   pb::Offers& offers_in(pb::Control& message) const override { return *message.mutable_advertisement_offers(); }
 
   static inline const wire::Self self_{{}, crypto::SecretKey(crypto::Secret{}), {}};
@@ -50,8 +52,9 @@ class Offerer final : fuzzing::IdleListener, link::Offers::Owner {
   Clock clock_{Instant(1h), MeshTime(1'700'000'000s)};
   crypto::Random random_{crypto::Secret{}};
   Counters counters_;
-  link::Neighbors links_{link::Context{self_, clock_, random_, counters_, *this, 250ms, 1400, true}};
-  link::Offers offers_{clock_, counters_, links_, *this, 1s};
+  link::Links links_{{self_, clock_, random_, counters_, *this, 250ms, 1400}, neighbors_};
+  link::Neighbors neighbors_{{self_, clock_, random_, counters_, *this}, links_};
+  link::Offers offers_{clock_, counters_, neighbors_, *this, 1s};
 };
 
 }  // namespace

@@ -50,7 +50,7 @@ class AControlReader : public TwoEnds {
   End neighbor_{clock_, {kDownstream}};
   std::vector<int> kinds_;
   std::function<Rejection(const Control&)> on_message_ = [](const Control&) { return Rejection(); };
-  ControlReader control_reader_{upstream_.links, clock_, upstream_.counters,
+  ControlReader control_reader_{upstream_.neighbors, clock_, upstream_.counters,
                                 [this](RouterId, Control& message) {
                                   kinds_.push_back(message.kind_case());
                                   if (!message.abridged().empty())  // as a ledger does that knows none of its routers
@@ -81,11 +81,11 @@ TEST_F(AControlReader, HoldsAgainstANeighborOnlyWhatItsOwnMessagesWereRejectedFo
   size_t read = receive(many).size();
   for (int rounds = 0; rounds < 10; ++rounds) read += receive({}).size();
   EXPECT_EQ(read, many.size());
-  EXPECT_FALSE(upstream_.link().is_shut());
+  EXPECT_FALSE(upstream_.neighbor().is_shut());
 
   on_message_ = [](const Control&) { return Reject::kMalformed; };
   receive(many);
-  EXPECT_TRUE(upstream_.link().is_shut());
+  EXPECT_TRUE(upstream_.neighbor().is_shut());
 }
 
 TEST_F(AControlReader, KeepsNothingOfAMessageThatItSkips) {
@@ -111,7 +111,7 @@ TEST_F(AControlReader, TakesOneAnswerForEachQuestion) {
 TEST_F(AControlReader, TakesOneInventoryInEachSession) {
   const Buffer inventory = field(Control::kInventory);
   EXPECT_THAT(receive({inventory, inventory}), ElementsAre(Control::kInventory));
-  neighbor_.link().close("it was reset");
+  neighbor_.neighbor().close("it was reset");
   exchange(neighbor_);
   EXPECT_THAT(receive({inventory}), ElementsAre(Control::kInventory));
 }
@@ -136,11 +136,11 @@ TEST_F(AControlReader, ChargesForCertificatesThatItRestoresThoughTheyAreThenThro
   pb::Accusation& accusation = *message.mutable_record()->mutable_accusation();
   accusation.add_certificates()->mutable_body()->resize(120'000);
   accusation.mutable_certificates(0)->mutable_signature()->resize(64);
-  neighbor_.links.send(kUpstream, message);
+  neighbor_.neighbors.send(kUpstream, message);
   ASSERT_THAT(receive({}), ElementsAre(Control::kRecord));
   while (accusation.certificates_size() < 7) *accusation.add_certificates() = accusation.certificates(0);
   message.set_abridged("any key");
-  for (int sent = 0; sent < 200; ++sent) neighbor_.links.send(kUpstream, message);
+  for (int sent = 0; sent < 200; ++sent) neighbor_.neighbors.send(kUpstream, message);
   for (int ms = 0; ms < 1000; ++ms) round();
   EXPECT_THAT(kinds_.size(), testing::AllOf(testing::Gt(10), testing::Lt(40)));
 }
@@ -153,10 +153,10 @@ TEST_F(AControlReader, StaysInStepWithItsNeighbourThroughARefusedRecordAndANewSe
   Control too_large = message;
   too_large.mutable_abridged()->resize(limits::kLargestMessage);
   for (int session = 0; session < 2; ++session) {
-    EXPECT_FALSE(neighbor_.links.send(kUpstream, too_large));
-    for (int sent = 0; sent < 2; ++sent) neighbor_.links.send(kUpstream, message);
+    EXPECT_FALSE(neighbor_.neighbors.send(kUpstream, too_large));
+    for (int sent = 0; sent < 2; ++sent) neighbor_.neighbors.send(kUpstream, message);
     EXPECT_THAT(receive({}), ElementsAre(Control::kRecord, Control::kRecord));
-    neighbor_.link().close("it was reset");
+    neighbor_.neighbor().close("it was reset");
     exchange(neighbor_);
   }
   EXPECT_EQ(rejects(Reject::kMalformed), 0);

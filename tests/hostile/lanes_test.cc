@@ -25,7 +25,7 @@ class AThinLink : public testing::Test {
     for (; polls > 0; --polls) {
       clock_.advance(clock_.now() + 20ms);
       before_each();
-      for (End* end : {&near_, &far_}) end->neighbor().poll();
+      for (End* end : {&near_, &far_}) end->poll();
       near_.deliver_to(far_);
       far_.deliver_to(near_);
       if (!far_.link().session()) continue;
@@ -52,31 +52,31 @@ class AThinLink : public testing::Test {
 };
 
 TEST_F(AThinLink, SendsARecordAndThenASummaryAheadOfTracesThatHaveNotBegun) {
-  for (const char letter : {'a', 'b', 'c'}) near_.links.send(kDownstream, trace_of(letter, 30'000), {kUpstream});
+  for (const char letter : {'a', 'b', 'c'}) near_.neighbors.send(kDownstream, trace_of(letter, 30'000), {kUpstream});
   run(1);
   EXPECT_EQ(letters_, "");
   pb::Control summary;
   summary.mutable_exchange()->mutable_summary()->set_body(std::string(100, 'S'));
-  near_.links.send(kDownstream, summary, {kUpstream, kDownstream});
+  near_.neighbors.send(kDownstream, summary, {kUpstream, kDownstream});
   near_.neighbor().send_message(Buffer(100, 'R'));
   run(200);
   EXPECT_EQ(letters_, "aRSbc");
 }
 
 TEST_F(AThinLink, KeepsRoomForRecordsHoweverManyTracesWait) {
-  for (int sent = 0; sent < 200; ++sent) near_.links.send(kDownstream, trace_of('t', 1500), {kUpstream});
-  run(50, [&] { EXPECT_TRUE(near_.link().has_room()); });
+  for (int sent = 0; sent < 200; ++sent) near_.neighbors.send(kDownstream, trace_of('t', 1500), {kUpstream});
+  run(50, [&] { EXPECT_TRUE(near_.neighbor().has_room()); });
 }
 
 // They are never dropped, so no overflow shows that they are short of the link.
 TEST_F(AThinLink, LeavesKeptPacketsTheirFloorBesideTraces) {
   const link::Origin kept{.router = kUpstream, .traffic_class = wire::Class::kProtected, .is_kept = true};
-  EXPECT_GT(share_delivered(kept, [&] { near_.links.send(kDownstream, trace_of('t', 8000), {kUpstream}); }), 0.95);
+  EXPECT_GT(share_delivered(kept, [&] { near_.neighbors.send(kDownstream, trace_of('t', 8000), {kUpstream}); }), 0.95);
 }
 
 TEST_F(AThinLink, LeavesPacketsTheirThirdBesideFloodedRecords) {
   const double delivered = share_delivered({kUpstream}, [&] {
-    while (near_.link().has_room()) near_.neighbor().send_message(Buffer(600, 'R'));
+    while (near_.neighbor().has_room()) near_.neighbor().send_message(Buffer(600, 'R'));
   });
   EXPECT_GT(delivered, 0.9);
 }

@@ -34,7 +34,7 @@ TEST_F(TwoEnds, AThiefOfTheOldKeyCannotSaveItsSessionByShowingTheNewIdentity) {
   End thief(clock_, {kDownstream, 1});
   exchange(thief);
   End owner(clock_, {kDownstream, 2});
-  owner.neighbor().poll();
+  owner.poll();
   owner.deliver_to(upstream_);
   EXPECT_EQ(upstream_.link().peer_generation(), 1);
 }
@@ -43,7 +43,7 @@ TEST_F(TwoEnds, AThiefOfTheOldKeyCannotSaveItsSessionByShowingTheNewIdentity) {
 TEST_F(TwoEnds, ANeighborMayHaveForgottenBetweenAnyTwoSessions) {
   End downstream(clock_, {kDownstream});
   exchange(downstream);
-  upstream_.link().close("it fell silent");
+  upstream_.neighbor().close("it fell silent");
   exchange(downstream);
   EXPECT_THAT(upstream_.rebooted, testing::ElementsAre(false, true));
 }
@@ -52,9 +52,9 @@ TEST_F(TwoEnds, ARebootIsNoticedAlthoughTheLinkWasUncertifiedMeanwhile) {
   End before(clock_, {kDownstream, 1, BootId{7}});
   exchange(before);
   const auto terms = std::exchange(upstream_.self.certificate.links, {});
-  upstream_.links.follow_certificate();
+  upstream_.neighbors.follow_certificate();
   upstream_.self.certificate.links = terms;
-  upstream_.links.follow_certificate();
+  upstream_.neighbors.follow_certificate();
   End after(clock_, {kDownstream, 1, BootId{8}});
   exchange(after);
   EXPECT_THAT(upstream_.rebooted, testing::ElementsAre(false, true));
@@ -63,10 +63,10 @@ TEST_F(TwoEnds, ARebootIsNoticedAlthoughTheLinkWasUncertifiedMeanwhile) {
 // A router takes a new boot id without restarting once its clock has been stepped.
 TEST_F(TwoEnds, AGreetingHeldBackFromBeforeANewBootIdOpensNoLastingSession) {
   End downstream(clock_, {kDownstream, 1, BootId{7}});
-  downstream.neighbor().poll();
+  downstream.poll();
   downstream.deliver_to(upstream_);
   upstream_.deliver_to(downstream);
-  downstream.link().close("its clock was stepped");
+  downstream.neighbor().close("its clock was stepped");
   downstream.self.boot = BootId{8};
   downstream.deliver_to(upstream_);
   exchange(downstream, 200);
@@ -76,11 +76,11 @@ TEST_F(TwoEnds, AGreetingHeldBackFromBeforeANewBootIdOpensNoLastingSession) {
 TEST_F(TwoEnds, NorDoesOneThatWasAnsweredFromWithinASession) {
   End downstream(clock_, {kDownstream, 1, BootId{7}});
   exchange(downstream);
-  upstream_.link().close("its clock was stepped");
+  upstream_.neighbor().close("its clock was stepped");
   clock_.advance(clock_.now() + 100ms);
-  upstream_.neighbor().poll();
+  upstream_.poll();
   upstream_.deliver_to(downstream);
-  downstream.link().close("its clock was stepped");
+  downstream.neighbor().close("its clock was stepped");
   downstream.self.boot = BootId{8};
   downstream.deliver_to(upstream_);
   upstream_.deliver_to(downstream);
@@ -94,7 +94,7 @@ TEST_F(TwoEnds, ATapedDatagramIsRefusedLongBeforeItsNumbersComeRound) {
   End downstream(clock_, {kDownstream});
   exchange(downstream);
   clock_.advance(clock_.now() + limits::kHelloPeriod);
-  downstream.neighbor().poll();
+  downstream.poll();
   const Buffer taped = downstream.sent.at(0);
   for (int round = 0; round < 1 << 16; ++round) {  // all under one key, or its tag would refuse it
     downstream.link().session()->push({kDownstream}, Buffer(1), 1);
@@ -113,13 +113,13 @@ TEST_F(TwoEnds, KeysAreRenewedWithinTheSessionAndCostNoDatagramThoughGreetingsAr
   End downstream(clock_, {kDownstream});
   exchange(downstream);
   clock_.advance(clock_.now() + limits::kHelloPeriod);
-  downstream.neighbor().poll();
+  downstream.poll();
   const Buffer taped = downstream.sent.at(0);
   crypto::Random dice({});
   const auto is_lost = [&](const Buffer& datagram) { return is_greeting(datagram) && dice.below(2) == 0; };
   for (const Instant end = clock_.now() + 5 * limits::kRekeyAfter; clock_.now() < end;) {
     clock_.advance(clock_.now() + 50ms);
-    for (End* one : {&upstream_, &downstream}) one->neighbor().poll();
+    for (End* one : {&upstream_, &downstream}) one->poll();
     for (End* one : {&upstream_, &downstream}) std::erase_if(one->sent, is_lost);
     auto crossing = std::exchange(upstream_.sent, {});
     downstream.deliver_to(upstream_);
@@ -137,7 +137,7 @@ TEST_F(TwoEnds, KeysThatCannotBeRenewedExpire) {
   exchange(downstream);
   for (const Instant end = clock_.now() + limits::kKeyLifetime; clock_.now() < end;) {
     clock_.advance(clock_.now() + 100ms);
-    for (End* one : {&upstream_, &downstream}) one->neighbor().poll();
+    for (End* one : {&upstream_, &downstream}) one->poll();
     std::erase_if(upstream_.sent, is_greeting);
     upstream_.deliver_to(downstream);
     downstream.deliver_to(upstream_);
@@ -150,7 +150,7 @@ TEST_F(TwoEnds, ReplayedGreetingsCostNoKeyExchange) {
   std::vector<Buffer> tape;
   for (int round = 0; round < 20; ++round) {
     clock_.advance(clock_.now() + 20ms);
-    for (End* one : {&upstream_, &downstream}) one->neighbor().poll();
+    for (End* one : {&upstream_, &downstream}) one->poll();
     std::ranges::copy_if(upstream_.sent, std::back_inserter(tape), is_greeting);
     upstream_.deliver_to(downstream);
     downstream.deliver_to(upstream_);
@@ -164,37 +164,37 @@ TEST_F(TwoEnds, ReplayedGreetingsCostNoKeyExchange) {
 
 TEST_F(TwoEnds, ALinkThatStaysDownSaysWhy) {
   using link::Obstacle;
-  EXPECT_EQ(upstream_.neighbor().why_not_up(), describe(Obstacle::kSilence));
+  EXPECT_EQ(upstream_.neighbor().why_no_session(), describe(Obstacle::kSilence));
   upstream_.links.on_datagram(Buffer{0x11, number(kDownstream), 0});
-  EXPECT_EQ(upstream_.neighbor().why_not_up(), describe(Obstacle::kOtherVersion));
+  EXPECT_EQ(upstream_.neighbor().why_no_session(), describe(Obstacle::kOtherVersion));
   End stranger(clock_, {.id = kDownstream, .operator_seed = {9}});
   exchange(stranger);
-  EXPECT_EQ(upstream_.neighbor().why_not_up(), describe(Obstacle::kOtherOperator));
+  EXPECT_EQ(upstream_.neighbor().why_no_session(), describe(Obstacle::kOtherOperator));
   End deaf(clock_, {kDownstream});
-  deaf.neighbor().poll();
+  deaf.poll();
   deaf.deliver_to(upstream_);
-  EXPECT_EQ(upstream_.neighbor().why_not_up(), describe(Obstacle::kUnanswered));
+  EXPECT_EQ(upstream_.neighbor().why_no_session(), describe(Obstacle::kUnanswered));
   clock_.advance(clock_.now() + 2s);
-  EXPECT_EQ(upstream_.neighbor().why_not_up(), describe(Obstacle::kSilence));
+  EXPECT_EQ(upstream_.neighbor().why_no_session(), describe(Obstacle::kSilence));
 }
 
 TEST_F(TwoEnds, ARouterOfTheSecondVersionIsRefusedAndTheReasonIsPlain) {
   End old(clock_, {kDownstream});
   for (int round = 0; round < 20; ++round) {
     clock_.advance(clock_.now() + 20ms);
-    for (End* end : {&upstream_, &old}) end->neighbor().poll();
+    for (End* end : {&upstream_, &old}) end->poll();
     upstream_.deliver_to(old);
     for (Buffer& datagram : old.sent) datagram[0] = 0x20 | (datagram[0] & 0xf);
     old.deliver_to(upstream_);
   }
   EXPECT_EQ(upstream_.link().state(), link::State::kDown);
-  EXPECT_THAT(std::string(upstream_.neighbor().why_not_up()), testing::HasSubstr("another version"));
+  EXPECT_THAT(std::string(upstream_.neighbor().why_no_session()), testing::HasSubstr("another version"));
 }
 
 // It sums packets differently, so a segment with an end of each version would be accused.
 TEST_F(TwoEnds, ARouterOfTheFourthVersionIsRefused) {
   upstream_.links.on_datagram(Buffer{0x41, number(kDownstream), 0});
-  EXPECT_EQ(upstream_.neighbor().why_not_up(), describe(link::Obstacle::kOtherVersion));
+  EXPECT_EQ(upstream_.neighbor().why_no_session(), describe(link::Obstacle::kOtherVersion));
 }
 
 // Upstream takes the link for unlimited, and so shapes nothing. To it the link seems choked, and it keeps beginning
@@ -224,14 +224,14 @@ class ALinkThatKeepsOrder : public TwoEnds {
   // In a datagram of its own, which is returned.
   Buffer send(const Buffer& frame) {
     session().push({kUpstream}, frame, frame.size());
-    upstream_.neighbor().poll();
+    upstream_.poll();
     return std::exchange(upstream_.sent, {}).back();
   }
   // Packet 1 is lost, and packet 2 arrives.
   void open_a_gap() {
     send(frame_named(1));
     downstream_.links.on_datagram(send(frame_named(2)));
-    downstream_.neighbor().poll();
+    downstream_.poll();
     downstream_.deliver_to(upstream_);
   }
 
@@ -250,7 +250,7 @@ TEST_F(ALinkThatKeepsOrder, HoldsWhatFollowsAGapUntilTheRepairComes) {
 // Else one end would sign that it passed the packet, and the other that it never took it.
 TEST_F(ALinkThatKeepsOrder, GivesUpAHeldPacketWhenTheSessionEnds) {
   open_a_gap();
-  for (End* end : {&upstream_, &downstream_}) end->link().close("it was reset");
+  for (End* end : {&upstream_, &downstream_}) end->neighbor().close("it was reset");
   EXPECT_THAT(downstream_.taken, IsEmpty());
   EXPECT_THAT(upstream_.given_up, ElementsAre(1, 2));
 }
@@ -262,7 +262,7 @@ TEST_F(ALinkThatKeepsOrder, DropsAMessageThatWasMeantForAnEarlierSession) {
         boundary::SessionId{session}, boundary::Send::By::kSummaries, as_bytes("summary"), {kDownstream}});
   };
   EXPECT_TRUE(send_in(1));
-  for (End* end : {&upstream_, &downstream_}) end->link().close("it was reset");
+  for (End* end : {&upstream_, &downstream_}) end->neighbor().close("it was reset");
   exchange(downstream_);
   ASSERT_TRUE(upstream_.link().session());
   EXPECT_FALSE(send_in(1));
@@ -274,7 +274,7 @@ TEST_F(ALinkThatKeepsOrder, HoldsNoReportAndNoControlMessage) {
   upstream_.neighbor().send_message(as_bytes("news"));
   session().push({kUpstream}, frame_named(3, wire::FrameKind::kReport), 0);
   session().push({kUpstream}, frame_named(4), 3);
-  upstream_.neighbor().poll();
+  upstream_.poll();
   upstream_.deliver_to(downstream_);
   EXPECT_THAT(downstream_.taken, ElementsAre(3));
   EXPECT_TRUE(downstream_.link().session()->stream().has_unread());
@@ -289,7 +289,7 @@ TEST_F(ALinkThatKeepsOrder, ReleasesWhatItHoldsOnceTheSenderGivesUpThoughNothing
   downstream_.links.on_datagram(send(frame_named(2)));
   for (Duration waited{}; waited < limits::kRepairTime + 20ms; waited += 10ms) {
     clock_.advance(clock_.now() + 10ms);
-    for (End* end : {&upstream_, &downstream_}) end->neighbor().poll();
+    for (End* end : {&upstream_, &downstream_}) end->poll();
     std::erase_if(upstream_.sent, [&](const Buffer& datagram) { return datagram.size() > doomed.size(); });
     upstream_.deliver_to(downstream_);
     downstream_.deliver_to(upstream_);
@@ -306,7 +306,7 @@ TEST_F(ALinkThatKeepsOrder, TakesEachPacketInOrderOrGivesItUpWhateverTheWireDoes
     if (name < kPackets) session().push({kUpstream}, frame_named(name), 3);
     const unsigned percent_lost = name < kPackets ? name / 65 : 0;
     for (auto [from, to] : {std::pair(&upstream_, &downstream_), std::pair(&downstream_, &upstream_)}) {
-      from->neighbor().poll();
+      from->poll();
       if (name % 5 != 0) continue;
       std::ranges::shuffle(from->sent, random);
       std::erase_if(from->sent,
@@ -326,7 +326,7 @@ TEST_F(ALinkThatKeepsOrder, SendsNoMoreThanAWindowBeyondItsFloor) {
   const Buffer message(limits::kLargestMessage);
   while (session().push({kUpstream}, Buffer(1000), 1000)) continue;
   upstream_.neighbor().send_message(message);
-  upstream_.neighbor().poll();
+  upstream_.poll();
   EXPECT_EQ(upstream_.sent.size(), limits::kWindowDatagrams);
 }
 
@@ -335,7 +335,7 @@ TEST_F(ALinkThatKeepsOrder, AnswersNoReplay) {
   downstream_.links.on_datagram(taped);
   exchange(downstream_, 5);
   downstream_.links.on_datagram(taped);
-  downstream_.neighbor().poll();
+  downstream_.poll();
   EXPECT_THAT(downstream_.sent, IsEmpty());
   EXPECT_THAT(downstream_.taken, ElementsAre(1));
 }
@@ -364,7 +364,7 @@ TEST(TinyPackets, CannotMakeACorrectRouterSendMoreThanItsCapacity) {
   for (int round = 0; round < 10'000; ++round) {
     clock.advance(clock.now() + 1ms);
     for (int i = 0; i < 20 && upstream.link().session(); ++i) upstream.link().session()->push({kUpstream}, frame, 1);
-    for (End* end : {&upstream, &downstream}) end->neighbor().poll();
+    for (End* end : {&upstream, &downstream}) end->poll();
     for (const Buffer& datagram : upstream.sent) on_the_wire += datagram.size() + wire::kUnderlayOverhead;
     upstream.deliver_to(downstream);
     downstream.deliver_to(upstream);

@@ -31,7 +31,7 @@ class Railway {
       frame.resize(frame_bytes, static_cast<uint8_t>(sent_));
       EXPECT_EQ(from.link().send_frame({}, frame, frame_bytes), std::nullopt);
     }
-    from.neighbor().poll();
+    from.poll();
     for (const auto& train : std::exchange(from.sealed, {})) from.link().session()->on_train_sealed(train);
     return std::exchange(from.sent, {});
   }
@@ -45,7 +45,7 @@ class Railway {
   void run(Duration time) {
     for (const Instant end = clock_.now() + time; clock_.now() < end;) {
       deliver(send(0));
-      to.neighbor().poll();
+      to.poll();
       to.deliver_to(from);
     }
   }

@@ -4,6 +4,7 @@
 #include <gmock/gmock.h>
 
 #include "control/neighbor/neighbors.h"
+#include "dataplane/link/links.h"
 #include "operator/authority.h"
 
 namespace tallymesh {
@@ -43,16 +44,21 @@ inline Buffer frame_named(uint16_t name, wire::FrameKind kind = wire::FrameKind:
 inline uint16_t name_of(Bytes frame) { return load<uint16_t>(&frame[1]); }
 
 // The link layer of a router with one neighbour.
-class End final : link::Listener {
+class End final : link::Listener, link::NeighborListener {
  public:
   End(const Clock& clock, Who who)
       : self(self_of(who)),
         random_(crypto::Secret{2, static_cast<uint8_t>(who.id), static_cast<uint8_t>(who.generation),
                                static_cast<uint8_t>(who.boot)}),
-        links(context_for(clock, who)) {}
+        links(context_for(clock, who), neighbors),
+        neighbors({self, clock, random_, counters, *this}, links) {}
 
   link::Link& link() const { return *links.all().front(); }
-  link::Neighbor& neighbor() { return links.of(link()); }
+  link::Neighbor& neighbor() const { return *neighbors.all().front(); }
+  void poll() const {
+    neighbor().tend_handshake();
+    link().poll();
+  }
   void deliver_to(End& other) {
     for (const Buffer& datagram : std::exchange(sent, {})) other.links.on_datagram(datagram);
   }
@@ -96,15 +102,16 @@ class End final : link::Listener {
   }
   void on_overflow(Bytes, const wire::FrameMetadata&) override {}
   void on_given_up(Bytes frame, const wire::FrameMetadata&) override { given_up.push_back(name_of(frame)); }
-  void on_session_opened(RouterId, bool has_rebooted) override { rebooted.push_back(has_rebooted); }
-  void on_link_up(RouterId) override {}
-  void on_link_down(RouterId, std::string_view) override {}
+  void on_met_again(RouterId) override { is_met_again_ = true; }
+  void on_session_opened(RouterId) override { rebooted.push_back(std::exchange(is_met_again_, false)); }
   bool is_dead_key(RouterId, uint32_t) const override { return false; }
 
   crypto::Random random_;
+  bool is_met_again_ = false;
 
  public:
-  link::Neighbors links;
+  link::Links links;
+  link::Neighbors neighbors;
 };
 
 class TwoEnds : public testing::Test {
@@ -112,7 +119,7 @@ class TwoEnds : public testing::Test {
   void exchange(End& downstream, int rounds = 20, Duration pause = 20ms) {
     for (int round = 0; round < rounds; ++round) {
       clock_.advance(clock_.now() + pause);
-      for (End* end : {&upstream_, &downstream}) end->neighbor().poll();
+      for (End* end : {&upstream_, &downstream}) end->poll();
       upstream_.deliver_to(downstream);
       downstream.deliver_to(upstream_);
     }

@@ -16,7 +16,7 @@ void deliver_at_once(End& to, const Datagrams& datagrams, link::JoinedTrains* jo
 void leave_gaps_for_the_next_ack(Railway& link) {
   for (uint16_t name = 0; name < 400; ++name) {
     link.to.link().send_frame({}, frame_named(name), 3);
-    link.to.neighbor().poll();
+    link.to.poll();
     name % 2 == 0 ? link.to.sent.clear() : link.to.deliver_to(link.from);
   }
 }
@@ -45,7 +45,7 @@ TEST(ATrainThatTheHostSeals, IsRepairedAndAckedLikeAnother) {
 TEST(ATrainThatTheHostSeals, KeepsItsContentIfTheSessionEndsMeanwhile) {
   Railway link(kRailwayBps, /*host_seals_trains=*/true);
   for (int frames = 0; frames < 20; ++frames) link.from.link().send_frame({}, Buffer(500, 0x80), 500);
-  link.from.neighbor().poll();
+  link.from.poll();
   const Buffer before(link.from.lent.begin(), link.from.lent.end());
   ASSERT_GT(before.size(), 10'000);
   link.from.link().close("for the test");
@@ -116,18 +116,18 @@ double carried_mbps(Railway& link) {
 TEST(ALinkThatIsAskedToSlowDown, KeepsToThatUntilItIsAskedForMore) {
   for (const uint64_t capacity_bps : {kRailwayBps, uint64_t{0}}) {
     Railway link(capacity_bps);
-    link.from.links.on_slow_down(kDownstream, 20'000'000);
+    link.from.neighbors.on_slow_down(kDownstream, 20'000'000);
     EXPECT_NEAR(carried_mbps(link), 23, 6);  // a pace goes on probing
-    link.from.links.on_slow_down(kDownstream, capacity_bps > 0 ? 0 : UINT64_MAX);
+    link.from.neighbors.on_slow_down(kDownstream, capacity_bps > 0 ? 0 : UINT64_MAX);
     EXPECT_GE(carried_mbps(link), 80);
   }
 }
 
 TEST(ALinkThatIsAskedToSlowDown, NeitherStopsNorExceedsItsCapacity) {
   Railway link(40'000'000);
-  link.from.links.on_slow_down(kDownstream, UINT64_MAX);
+  link.from.neighbors.on_slow_down(kDownstream, UINT64_MAX);
   EXPECT_NEAR(carried_mbps(link), 37, 3);
-  link.from.links.on_slow_down(kDownstream, 1);
+  link.from.neighbors.on_slow_down(kDownstream, 1);
   EXPECT_GT(carried_mbps(link), 0.5);
   EXPECT_EQ(link.from.link().failures(), 0);
 }

@@ -17,7 +17,7 @@ size_t window_of(uint64_t capacity_bps, Duration round_trip) {
     for (const Buffer& datagram : wire.front()[0]) down.links.on_datagram(datagram);
     for (const Buffer& datagram : wire.front()[1]) up.links.on_datagram(datagram);
     if (ms % 50 == 0 && up.link().session()) up.link().session()->push({kUpstream}, frame_named(0), 3);
-    for (End* end : {&up, &down}) end->neighbor().poll();
+    for (End* end : {&up, &down}) end->poll();
     wire.push_back({std::exchange(up.sent, {}), std::exchange(down.sent, {})});
   }
   Buffer frame = frame_named(0);

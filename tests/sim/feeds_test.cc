@@ -2,7 +2,7 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
-#include "dataplane/count/segment.h"
+#include "boundary/segment.h"
 #include "sim/simulation.h"
 #include "wire/signed.h"
 

@@ -1,7 +1,8 @@
 // src/core/audit's logs, tallies, reports and loss notes, called as forward::Forwarder calls them but without the
 // links.
-#include "control/audit/auditor.h"
-#include "control/key_exchange.h"
+#include "control/neighbor/neighbors.h"
+#include "control/routing/topology.h"
+#include "dataplane/count/tallies.h"
 #include "operator/authority.h"
 #include "tallies/scheme.h"
 
@@ -23,37 +24,35 @@ wire::Self identity(size_t router, uint64_t capacity_bps) {
   return {operator_key.public_key(), key, wire::Certificate::read(issue_certificate(terms, operator_key)).value()};
 }
 
-struct Node final : link::Listener, verdict::Ledger::Listener {
+struct Node final : link::Listener, link::NeighborListener, boundary::KeyEvents {
   Node(wire::Self identity, const Clock& clock, const routing::Topology& topology)
       : self(std::move(identity)),
         random(seed_of(number(self.id()))),
-        links({self, clock, random, counters, *this, 250ms, 1472}),
-        ledger(self, clock, counters, *this),
-        context{self, clock, random, counters, links, topology, ledger, kInterval},
+        links({self, clock, random, counters, *this, 250ms, 1472}, neighbors),
+        neighbors({self, clock, random, counters, *this}, links),
+        context{
+            {self, clock, random, counters, {topology, verdicts}, kInterval, 250ms}, links, {self, clock, topology}},
         log(clock, random.secret(), context.trace_age() + limits::kLogSlack),
-        notes(context) {}
+        notes(context) {
+    context.keys.tell(*this);
+  }
 
   void transmit(RouterId, Bytes) override {}
   void on_frame(RouterId, Bytes, const wire::FrameMetadata&) override {}
   void on_overflow(Bytes, const wire::FrameMetadata&) override {}
   void on_given_up(Bytes, const wire::FrameMetadata&) override {}
-  void on_session_opened(RouterId, bool) override {}
-  void on_link_up(RouterId) override {}
-  void on_link_down(RouterId, std::string_view) override {}
+  void on(const boundary::KeyMissing& event) override {
+    context.keys.execute(boundary::SetKey{event.certificate, self.key.shared_with(event.certificate.exchange_key)});
+  }
   bool is_dead_key(RouterId, uint32_t) const override { return false; }
-  void store(uint64_t, const std::string&, const std::string&) override {}
-  void on_durable(const verdict::Record&, RouterId, const verdict::ExcludedSet&) override {}
-  void on_too_many_faulty() override {}
-  const wire::Certificate* certificate_of(RouterId) const override { return nullptr; }
-  void on_sealed(Epoch, const std::string&) override {}
 
   wire::Self self;
   crypto::Random random;
   Counters counters;
-  link::Neighbors links;
-  verdict::Ledger ledger;
-  control::Context context;
-  control::KeyExchange key_exchange{context};
+  link::Links links;
+  link::Neighbors neighbors;
+  verdict::Verdicts verdicts;
+  count::Context context;
   count::PacketLog log;
   count::LossNotes notes;
 };

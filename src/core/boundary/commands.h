@@ -34,12 +34,12 @@ enum class SessionId : uint64_t {};
 // Ends the link's session, if it has one, and begins another.
 struct OpenSession {
   SessionId session;
-  const link::SessionKeys& keys;
+  link::SessionKeys keys;
 };
 
 struct RenewKeys {
   SessionId session;
-  const link::SessionKeys& keys;
+  link::SessionKeys keys;
 };
 
 // A control message. It is dropped if its session has ended, since a summary is evidence only in the session for which

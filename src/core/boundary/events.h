@@ -2,8 +2,15 @@
 // What became of an ingress's packets is in outcomes.h.
 #pragma once
 
+#include "boundary/commands.h"
 #include "wire/notice.h"
 #include "wire/packet.h"
+
+namespace tallymesh::link {
+
+enum class State : uint8_t { kDown, kSyncing, kHeld, kUp };  // see link/link.h
+
+}  // namespace tallymesh::link
 
 namespace tallymesh::boundary {
 
@@ -18,17 +25,48 @@ struct OtherVersion {
   RouterId neighbor;
 };
 
-// Whatever handshake is under way must begin afresh.
-struct LinkClosed {
+// The rest is of its last session. The worker dates that, as it goes on with the old one until it has the keys.
+struct LinkState {
+  link::State state = link::State::kDown;
+  SessionId session{};
+  Instant opened{};
+  Instant up_since{};
+  MeshTime came_up{};  // in packet time
+  link::Incarnation peer;
+  wire::FeatureSet peer_features = 0;
+
+  bool was_up_since(Instant since) const { return state == link::State::kUp && up_since <= since; }
+};
+
+struct LinkChanged {
   RouterId neighbor;
-  bool had_session;
+  LinkState link;
+  std::string why;  // it is down
+};
+
+// The session with that boot of the neighbour is about to end, as one end has forgotten part of it.
+struct RolledBack {
+  RouterId neighbor;
+  BootId its_boot;
+};
+
+// The figure of a link's Pace has changed, or the capacity of its circuits that are up.
+struct CapacityChanged {};
+
+struct CircuitChanged {
+  RouterId neighbor;
+  size_t circuit;
+  std::string why;  // empty if it has come up
 };
 
 class LinkEvents {
  public:
   virtual void on(const HandshakeMessage& event) = 0;
   virtual void on(const OtherVersion& event) = 0;
-  virtual void on(const LinkClosed& event) = 0;
+  virtual void on(const LinkChanged& event) = 0;
+  virtual void on(const RolledBack& event) = 0;
+  virtual void on(const CapacityChanged& event) = 0;
+  virtual void on(const CircuitChanged& event) = 0;
 
  protected:
   ~LinkEvents() = default;

@@ -1,6 +1,7 @@
-// What the tallies tell whoever chooses routes. They ask nothing back.
+// What an ingress's tallies tell whoever chooses routes, and the audit. They ask nothing back.
 #pragma once
 
+#include "wire/packet.h"
 #include "wire/report.h"
 
 namespace tallymesh::count {
@@ -35,6 +36,60 @@ class Observer {
 
  protected:
   ~Observer() = default;
+};
+
+// Whose packet it is.
+struct Sender {
+  CustomerId customer{};
+  BucketId bucket = kNoBucket;
+  bool is_copy = false;  // or a probe: an empty packet that makes the egress report
+  bool ecn_capable = false;
+  wire::Class traffic_class = wire::Class::kOrdinary;
+  uint32_t flow = 0;
+  uint16_t length = 0;      // of the payload
+  bool is_rescued = false;  // only if it is protected
+  uint8_t rank = 0;
+  bool holds_resends = false;  // see forward/resends.h
+};
+
+struct Damage {
+  enum class Kind : uint8_t { kDropped, kAltered, kInvented, kDuplicated };
+  Kind kind;
+  Sender sender;
+  wire::RunId run;
+  uint32_t sequence;
+  wire::HeaderTime time;
+  uint32_t count = 1;               // 0 for a packet that is only overdue
+  bool is_owned = false;            // a router says that its queue dropped it, but the next does not bear that out
+  bool was_called_altered = false;  // but the real one has come since
+  bool is_reported = true;          // else it is missing only in that no report on it came
+  bool is_lone = false;             // the packets on both sides of it have arrived, and no queue owns up to it
+};
+
+enum class Cause : uint8_t { kUnexplained, kForgery, kLinkFailure, kOverflow };
+
+// A customer's packet that is not known to have arrived, but calls for no trace.
+struct WriteOff {
+  CustomerId customer;
+  BucketId bucket;
+  Cause cause;
+  bool is_reported;  // as missing
+  size_t hop = 0;    // where the link or the queue is on the route
+  bool is_protected = false;
+};
+
+class DamageListener {
+ public:
+  virtual void on_damage(const Route& route, const Damage& damage) = 0;
+  // Harm to our customers that no trace can show: reordering, delay, or reports that do not come.
+  virtual void on_disorder(const Route& route, std::string_view why, bool is_reordering) = 0;
+  // The link from route[hop] has failed under our customers' packets.
+  virtual void on_link_failure(const Route& route, size_t hop) = 0;
+  // Only for the record of who was hurt.
+  virtual void on_write_off(const Route& /*route*/, const WriteOff& /*packet*/) {}
+
+ protected:
+  ~DamageListener() = default;
 };
 
 }  // namespace tallymesh::count

@@ -6,9 +6,9 @@
 
 namespace tallymesh::control {
 
-class KeyExchange final : boundary::KeyEvents {
+class KeyExchange final : public boundary::KeyEvents {
  public:
-  explicit KeyExchange(Context& context) : context_(context) { context.keys.tell(*this); }
+  explicit KeyExchange(Context& context) : context_(context) {}
   KeyExchange(const KeyExchange&) = delete;
 
   // Agrees on a few keys ahead of their first packet. Left to the packets, a large mesh's key exchanges all fall into
@@ -36,7 +36,8 @@ class KeyExchange final : boundary::KeyEvents {
     uint32_t& next_serial = next_serials_[number(other.id)];
     if (other.serial < next_serial) return;
     next_serial = other.serial + 1;
-    context_.keys.execute(boundary::SetKey{other, context_.self.key.shared_with(other.exchange_key)});
+    const boundary::SetKey command{other, context_.self.key.shared_with(other.exchange_key)};
+    context_.counts->execute(command);
   }
 
   Context& context_;

@@ -141,7 +141,7 @@ void ConvictionPoll::call_for_missing(Round& round) {
   flooding_.call_conviction_poll({round.number, round.missing});
 }
 
-void ConvictionPoll::serve(Round& round, const link::Link& link) {
+void ConvictionPoll::serve(Round& round, const link::Neighbor& link) {
   if (link.state() < link::State::kHeld) return;
   const auto send = [&](size_t index) {
     pb::Control message;

@@ -64,7 +64,7 @@ class ConvictionPoll {
   void note_calls(size_t calls);
   void join(RouterId caller, uint64_t call);
   void call_for_missing(Round& round);
-  void serve(Round& round, const link::Link& link);
+  void serve(Round& round, const link::Neighbor& link);
 
   const wire::Self& self_;
   const Clock& clock_;

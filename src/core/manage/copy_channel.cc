@@ -20,7 +20,7 @@ void CopyChannel::open(RouterId neighbor) {
 }
 
 bool CopyChannel::send(RouterId neighbor, std::string message) {
-  const link::Link* link = links_.find(neighbor);
+  const link::Neighbor* link = links_.find(neighbor);
   if (!link || link->state() != link::State::kUp || message.size() > kLargestMessage) return false;
   Peer& peer = peers_[neighbor];
   if (peer.outgoing.size() >= kMostCopiesWaiting) return false;
@@ -48,8 +48,8 @@ void CopyChannel::poll() {
 }
 
 bool CopyChannel::serve(RouterId neighbor, Peer& peer) {
-  link::Link* link = links_.find(neighbor);
-  if (!link || !link->session()) {
+  link::Neighbor* link = links_.find(neighbor);
+  if (!link || !link->has_session()) {
     peer = {.deliveries = peer.deliveries};
     return false;
   }
@@ -60,16 +60,16 @@ bool CopyChannel::serve(RouterId neighbor, Peer& peer) {
     host_.on_copy_message(neighbor, as_bytes(peer.arrived.front()));
     peer.arrived.pop_front();
   }
-  if (!link->session()->stream().has_unsent()) {
+  if (!link->has_unsent()) {
     while (!peer.outgoing.empty() && peer.next_piece <= clock_.now()) send_piece(*link, peer);
   }
   return !peer.outgoing.empty() || !peer.arrived.empty();
 }
 
-void CopyChannel::send_piece(const link::Link& link, Peer& peer) {
+void CopyChannel::send_piece(const link::Neighbor& link, Peer& peer) {
   const std::string bytes = peer.outgoing.front().substr(peer.sent, kLargestCopyPiece);
   const bool is_last = peer.sent + bytes.size() == peer.outgoing.front().size();
-  const uint64_t known_bps = std::max(link.capacity_bps(), link.measured_bps());
+  const uint64_t known_bps = std::max(link.report().capacity_bps, link.report().measured_bps);
   const double rate = std::clamp(kCopiesShareOfLink * static_cast<double>(known_bps ? known_bps : kUnknownLinkBps) / 8,
                                  kLeastCopyBytesPerSecond, kMostBytesPerSecond);
   peer.next_piece = std::max(peer.next_piece, clock_.now() - kCopyCredit) +

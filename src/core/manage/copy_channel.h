@@ -37,7 +37,7 @@ class CopyChannel {
 
   // False once there is nothing left to do.
   bool serve(RouterId neighbor, Peer& peer);
-  void send_piece(const link::Link& link, Peer& peer);
+  void send_piece(const link::Neighbor& link, Peer& peer);
 
   const Clock& clock_;
   link::Neighbors& links_;

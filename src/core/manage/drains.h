@@ -11,7 +11,7 @@ namespace tallymesh {
 
 class Drains {
  public:
-  Drains(const wire::Self& self, const Clock& clock, const link::Links& links, routing::Flooding& flooding,
+  Drains(const wire::Self& self, const Clock& clock, const link::Neighbors& links, routing::Flooding& flooding,
          verdict::Ledger& ledger, EventWriter& event_writer)
       : self_(self), clock_(clock), links_(links), flooding_(flooding), ledger_(ledger), event_writer_(event_writer) {}
 
@@ -44,7 +44,7 @@ class Drains {
 
   const wire::Self& self_;
   const Clock& clock_;
-  const link::Links& links_;
+  const link::Neighbors& links_;
   routing::Flooding& flooding_;
   verdict::Ledger& ledger_;
   std::string owner_;  // of the first entry on the disk

@@ -47,8 +47,8 @@ void NeighborsDrains::poll() {
   });
   std::erase_if(untold_, [&](RouterId neighbor) {
     const Kept& one = kept_.at(neighbor);
-    const link::Link* link = links_.find(neighbor);
-    if (!link || !link->session() || unsaved_.contains(neighbor)) return true;  // it comes back by the above
+    const link::Neighbor* link = links_.find(neighbor);
+    if (!link || !link->has_session() || unsaved_.contains(neighbor)) return true;  // it comes back by the above
     if (!ledger_.is_stored(one.ticket)) return false;
     pb::Control message;
     message.set_drains_stored(one.says.version());

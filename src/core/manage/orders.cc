@@ -158,8 +158,8 @@ void Orders::open(RouterId neighbor) {
 void Orders::poll() {
   if (!latest_.empty() && std::chrono::abs(clock_.mesh() - avoided_as_of_) > 1s) tell_avoided();
   for (auto& [neighbor, subjects] : owed_) {
-    const link::Link* link = links_.find(neighbor);
-    if (!link || !link->session()) {
+    const link::Neighbor* link = links_.find(neighbor);
+    if (!link || !link->has_session()) {
       subjects.clear();
       continue;
     }

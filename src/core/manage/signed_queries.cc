@@ -74,7 +74,7 @@ std::vector<RouterId> neighbors_of(RouterId router, const control::Context& cont
   std::vector<std::pair<uint32_t, RouterId>> by_cost;
   for (const routing::Edge& edge : context.topology.node(router).edges) {
     // Its own links serve as soon as their ledgers are level, even if it does not advertise them yet.
-    const link::Link* own = router == context.self.id() ? context.links.find(edge.to) : nullptr;
+    const link::Neighbor* own = router == context.self.id() ? context.links.find(edge.to) : nullptr;
     if (own ? own->state() >= link::State::kHeld : edge.up) by_cost.emplace_back(edge.cost, edge.to);
   }
   std::ranges::sort(by_cost);
@@ -282,13 +282,13 @@ bool SignedQueries::admit(const Route& route, size_t hop, size_t bytes) {
 void SignedQueries::send_query(const Route& route, size_t hop, const std::string& query) {
   pb::Control message = query_along(route);
   message.mutable_canvass()->set_query(query);
-  context_.neighbors.send(route[hop + 1], message, {kAnyRouter, route[hop == 0 ? 0 : hop - 1]});
+  context_.links.send(route[hop + 1], message, {kAnyRouter, route[hop == 0 ? 0 : hop - 1]});
 }
 
 void SignedQueries::send_answer(const Route& route, size_t hop, const pb::Signed& envelope) {
   pb::Control message = query_along(route);
   *message.mutable_canvass()->mutable_holding() = envelope;
-  context_.neighbors.send(route[hop - 1], message, {kAnyRouter, route[std::min(hop + 1, route.size() - 1)]});
+  context_.links.send(route[hop - 1], message, {kAnyRouter, route[std::min(hop + 1, route.size() - 1)]});
 }
 
 void SignedQueries::forget() {

@@ -19,38 +19,38 @@ void Router::on_packet_refused(Bytes packet, pb::Loss::Cause cause) {
   const auto header = wire::IpHeader::parse(packet);
   if (!header || wire::is_multicast_on_its_link(packet)) return;
   ++parts_->counters.packets_refused;
-  parts_->auditor.ingress.losses().add(parts_->customers.count(header->source), cause);
+  parts_->worker.tallies.ingress.losses().add(parts_->worker.customers.count(header->source), cause);
 }
 
 void Router::on_undelivered(RouterId ingress, uint32_t packets) {
-  parts_->auditor.egress.on_undelivered(ingress, packets);
+  parts_->worker.tallies.egress.on_undelivered(ingress, packets);
 }
 
 void Router::on_spoofed(uint64_t packets) { parts_->counters.count(Drop::kSpoofed, packets); }
 
 std::optional<std::string> Router::customer_of(const wire::Address& source, std::optional<uint8_t> routed) {
   const auto site = std::max(parts_->supervisor.egresses().certified_length(source), routed);
-  const auto owner = site ? parts_->customers.owner_of(source, *site) : std::nullopt;
-  return owner ? std::optional(parts_->customers.name_of(*owner)) : std::nullopt;
+  const auto owner = site ? parts_->worker.customers.owner_of(source, *site) : std::nullopt;
+  return owner ? std::optional(parts_->worker.customers.name_of(*owner)) : std::nullopt;
 }
 
 MeshTime Router::mesh_time(Instant at) const { return parts_->clock.mesh_of(at); }
 
 pb::CustomerCounts Router::take_customer_counts() {
   const routing::Topology& topology = parts_->topology;
-  const forward::Customers::Sent sent = parts_->customers.take_sent();
-  count::LossCounts taken = std::exchange(parts_->auditor.ingress.losses(), {});
+  const forward::Customers::Sent sent = parts_->worker.customers.take_sent();
+  count::LossCounts taken = std::exchange(parts_->worker.tallies.ingress.losses(), {});
   taken.gather();
   pb::CustomerCounts counts;
   for (const auto& [customer, packets] : sent.in_order()) {
     pb::CustomerCounts::Sent& out = *counts.add_sent();
-    out.set_customer(parts_->customers.name_of(customer));
+    out.set_customer(parts_->worker.customers.name_of(customer));
     out.set_packets(packets);
   }
   for (const auto& [key, packets] : taken.losses.in_order()) {
     const auto& [customer, cause, place] = key;
     pb::Loss& out = *counts.add_losses();
-    out.set_customer(parts_->customers.name_of(customer));
+    out.set_customer(parts_->worker.customers.name_of(customer));
     out.set_cause(cause);
     out.set_lost(packets.lost);
     out.set_unreported(packets.unreported);

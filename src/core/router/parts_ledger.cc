@@ -55,13 +55,14 @@ void Router::Parts::obey(const verdict::ExcludedSet& before, const std::string& 
   if (!is_only_blame && std::ranges::any_of(before.all(), has_ended)) harm.keep_detours(before);
   is_only_blame ? table.on_blame_added() : table.on_excluded_set_changed(has_blame_changed);
   steering.on_excluded_set_changed(now);
-  if (has_blame_changed) to_worker([this] { forwarder.filter().on_blame_changed(); });
+  if (has_blame_changed) to_worker([this] { worker.forwarder.filter().on_blame_changed(); });
   if (has_blame_changed) namesakes_.on_blame_changed();
   for (const auto& [id, exclusion] : now.all()) {
     if (before.holds(exclusion)) continue;
     if (id != stored_id) event_writer.stored(id);  // it follows from records that are stored
     if (verdict::is_blame(exclusion.verdict))
-      to_worker([this, routers = verdict::route_of(exclusion.routers)] { forwarder.filter().on_blamed(routers); });
+      to_worker(
+          [this, routers = verdict::route_of(exclusion.routers)] { worker.forwarder.filter().on_blamed(routers); });
     auditor.investigation.on_excluded(exclusion);
     event_writer.exclusion("excluded", exclusion, /*is_old=*/!links.caught_up());
   }
@@ -119,7 +120,7 @@ void Router::Parts::on_pardoned(RouterId router) {
   }
   supervisor.egresses().on_keys_changed();
   auditor.penalty.forgive(router);  // or to close its link could be the failure that earns a verdict
-  link::Link* link = links.find(router);
+  link::Neighbor* link = links.find(router);
   if (link && is_dead_key(router, link->peer_generation())) link->close("its key was replaced");
   steering.forgive(router);
   auditor.forgive(router);

@@ -9,8 +9,7 @@ bool Router::Parts::is_unsound(RouterId a, RouterId b) const {
   return ledger.excluded().is_doubted(a, b) || tracer.has_denied_our_time(a) || tracer.has_denied_our_time(b);
 }
 
-void Router::Parts::on_session_opened(RouterId neighbor, bool may_have_forgotten) {
-  if (may_have_forgotten) auditor.log.on_reboot(neighbor);
+void Router::Parts::on_session_opened(RouterId neighbor) {
   key_rotation_.open(neighbor);
   retirements_.open(neighbor);
   history().open(neighbor);

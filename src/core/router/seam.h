@@ -8,16 +8,16 @@ namespace tallymesh {
 class Router::Parts::Seam final : Insider {
  public:
   Seam(Parts& parts, Stage& stage) : parts_(parts), stage_(stage) {
-    parts.forwarder.set_hooks({std::bind_front(&Seam::on_transit, this),
-                               [this](Bytes frame) { return stage_.on_report(*this, frame); },
-                               [this](const Route& route) -> const Route& { return stage_.on_route(route); }});
+    parts.worker.forwarder.set_hooks({std::bind_front(&Seam::on_transit, this),
+                                      [this](Bytes frame) { return stage_.on_report(*this, frame); },
+                                      [this](const Route& route) -> const Route& { return stage_.on_route(route); }});
     parts.auditor.tracer.set_edit(
         [this](Bytes subject, pb::Statement& says) { stage_.on_statement(*this, subject, says); });
     parts.auditor.exchange.set_edit([this](pb::Summary& says) { stage_.on_summary(*this, says); });
     parts.flooding.set_edit([this](pb::Advertisement& says) { stage_.on_advertisement(says); });
     parts.links.set_filter(
         [this](RouterId to, pb::Control& message) { return stage_.on_control_out(*this, to, message); });
-    parts.links.set_footer_edit([this](RouterId to, wire::Footer& footer) { stage_.on_footer(to, footer); });
+    parts.worker.links.set_footer_edit([this](RouterId to, wire::Footer& footer) { stage_.on_footer(to, footer); });
   }
 
   bool on_control_in(RouterId from, pb::Control& message) { return stage_.on_control_in(*this, from, message); }
@@ -26,7 +26,7 @@ class Router::Parts::Seam final : Insider {
     if (sweeps_.due(parts_.clock.now())) onward_metadata_[1] = std::exchange(onward_metadata_[0], {});
     stage_.on_poll(*this, parts_.clock.now());
     for (const RouterId neighbor : std::exchange(resets_, {})) {
-      if (link::Link* link = parts_.links.find(neighbor)) link->close("it was reset");
+      if (link::Neighbor* link = parts_.links.find(neighbor)) link->close("it was reset");
     }
   }
 
@@ -46,41 +46,41 @@ class Router::Parts::Seam final : Insider {
   }
 
   bool send_frame(RouterId neighbor, Bytes frame) override {
-    link::Link* link = parts_.links.find(neighbor);
+    link::Link* link = parts_.worker.links.find(neighbor);
     const auto packet = wire::Packet::parse(frame);
     const link::Origin origin =
         packet ? link::Origin::of(packet->header, 0, metadata_of(*packet)) : link::Origin{parts_.self.id()};
     return link && !link->send_frame(origin, frame, packet ? packet->payload.size() : 0);
   }
   bool send_unshaped(RouterId neighbor, Bytes frames) override {
-    link::Link* link = parts_.links.find(neighbor);
+    link::Link* link = parts_.worker.links.find(neighbor);
     return link && link->session() && link->session()->send_unshaped(frames);
   }
   bool send_control(RouterId neighbor, Bytes message) override {
-    link::Link* link = parts_.links.find(neighbor);
-    return link && parts_.links.of(*link).send_message(message);
+    link::Neighbor* link = parts_.links.find(neighbor);
+    return link && link->send_message(message);
   }
   void note_loss(const wire::Packet& packet, pb::Statement::Reason reason) override {
-    parts_.forwarder.note_loss(packet, metadata_of(packet), static_cast<count::PacketLog::Fate>(reason));
+    parts_.worker.forwarder.note_loss(packet, metadata_of(packet), static_cast<count::PacketLog::Fate>(reason));
   }
   void declare_congested() override { parts_.auditor.admissions.admit(); }
   // At the next poll, as the session may be in the middle of a datagram now.
   void reset_link(RouterId neighbor) override { resets_.push_back(neighbor); }
 
   bool queue_is_full(RouterId neighbor) const override {
-    const link::Link* link = parts_.links.find(neighbor);
+    const link::Link* link = parts_.worker.links.find(neighbor);
     return link && link->session() && link->session()->is_full();
   }
   std::vector<RouterId> neighbors_up() const override {
     std::vector<RouterId> neighbors;
-    for (const auto& link : parts_.links.all()) {
+    for (const auto& link : parts_.worker.links.all()) {
       if (link->state() == link::State::kUp) neighbors.push_back(link->neighbor());
     }
     return neighbors;
   }
   BootId boot() const override { return parts_.self.boot; }
   BootId boot_of(RouterId neighbor) const override {
-    const link::Link* link = parts_.links.find(neighbor);
+    const link::Link* link = parts_.worker.links.find(neighbor);
     return link ? link->peer_boot() : BootId{};
   }
   BootId advertised_boot(RouterId router) const override { return parts_.topology.node(router).boot; }

@@ -32,7 +32,7 @@ std::vector<CustomerId> busiest_first(const std::map<CustomerId, size_t>& packet
 
 pb::Traffic Router::traffic() const {
   std::map<RouterId, std::map<CustomerId, size_t>> sample;
-  parts_->auditor.ingress.sample_customers([&](RouterId egress, CustomerId one) { ++sample[egress][one]; });
+  parts_->worker.tallies.ingress.sample_customers([&](RouterId egress, CustomerId one) { ++sample[egress][one]; });
   pb::Traffic traffic;
   parts_->steering.for_each_egress([&](RouterId egress, const steer::Buckets& buckets) {
     pb::Traffic::Egress out;
@@ -42,7 +42,7 @@ pb::Traffic Router::traffic() const {
     if (out.shares().empty()) return;
     out.set_bucket_count(buckets.size());
     for (const CustomerId customer : busiest_first(sample[egress]))
-      out.add_customers(parts_->customers.name_of(customer));
+      out.add_customers(parts_->worker.customers.name_of(customer));
     *traffic.add_egresses() = std::move(out);
   });
   return traffic;

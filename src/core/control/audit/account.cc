@@ -261,9 +261,10 @@ void Accounts::close(Segment& segment) const {
     // A packet is queued within its lifetime, by a clock that may differ from ours.
     const Instant from = began(entry.interval) - limits::kLongestLifetime;
     entry.saw_full = segment_counters_.saw_full(segment, {entry.interval, entry.interval + 1});
-    const auto dropped = overflows_.of(segment.route, {entry.interval, entry.interval + 1});
+    const auto dropped = context_.counts->overflow_of(segment.route, {entry.interval, entry.interval + 1});
     entry.overflowed = dropped;
-    if (dropped.protected_ones < entry.sent.protected_packets && guarantees_.held(segment.route, from)) {
+    if (dropped.protected_ones < entry.sent.protected_packets &&
+        context_.counts->kept_guarantees(segment.route, from)) {
       entry.promised = entry.sent.protected_packets - dropped.protected_ones;
     }
     entry.is_settled |= entry.interval < segment_counters_.counted_from();

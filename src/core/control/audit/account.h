@@ -7,8 +7,6 @@
 #include "control/audit/loss_judge.h"
 #include "control/audit/penalty.h"
 #include "control/context.h"
-#include "dataplane/count/guaranteed_rates.h"
-#include "dataplane/count/overflows.h"
 
 namespace tallymesh::audit {
 
@@ -19,15 +17,11 @@ struct Delays {
   bool is_own_admitted = false;        // the judge has
 };
 
+// The worker must be held for every call but sees_outage().
 class Accounts {
  public:
-  Accounts(control::Context& context, count::SegmentCounters& segment_counters, const count::Overflows& overflows,
-           const count::GuaranteedRates& guarantees, Penalty& penalty)
-      : context_(context),
-        segment_counters_(segment_counters),
-        overflows_(overflows),
-        guarantees_(guarantees),
-        penalty_(penalty) {}
+  Accounts(control::Context& context, Penalty& penalty)
+      : context_(context), segment_counters_(context.counts->segments()), penalty_(penalty) {}
 
   // At each poll. A segment has its turn every limits::kAccountTick, unless it sleeps. Returns those of them whose
   // links are all up.
@@ -84,9 +78,7 @@ class Accounts {
   }
 
   control::Context& context_;
-  count::SegmentCounters& segment_counters_;
-  const count::Overflows& overflows_;
-  const count::GuaranteedRates& guarantees_;
+  count::Segments& segment_counters_;
   Penalty& penalty_;
   Ticker ticks_{limits::kAccountTick};
   int64_t round_ = 0;    // of ticks

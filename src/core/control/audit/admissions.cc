@@ -70,7 +70,8 @@ Admissions::Held Admissions::all_known() const {
 }
 
 bool Admissions::knows_of_overflow() const {
-  return context_.clock.now() < supposed_until_ || static_cast<double>(overflows_.total()) > limits::kFewPackets;
+  return context_.clock.now() < supposed_until_ ||
+         static_cast<double>(context_.counts->total_overflow()) > limits::kFewPackets;
 }
 
 void Admissions::admit() {
@@ -90,7 +91,7 @@ void Admissions::admit_backlog() {
 
 // A quarter, so that the figure seldom has to be lowered.
 void Admissions::admit_slowdowns() {
-  const uint64_t slowdown_bps = context_.neighbors.lowest_slowdown_bps();
+  const uint64_t slowdown_bps = context_.links.lowest_slowdown_bps();
   if (slowdown_bps == 0) return;
   const uint64_t mbps = slowdown_bps / kBpsInMbps;
   if (context_.clock.now() >= limited_until_ || mbps < input_limit_mbps_)
@@ -149,20 +150,20 @@ bool Admissions::excuses_guarantees_to(RouterId router, count::Interval interval
 
 // The stream keeps its order, and summaries join it later. So the judge has it when the overflow report arrives.
 void Admissions::back_overflow_report(RouterId router, RouterId neighbor) {
-  const link::Link* link = context_.links.find(neighbor);
+  const link::Neighbor* link = context_.links.find(neighbor);
   const auto held = known_.find(router);
-  if (!link || !link->session() || !standing(router)) return;
+  if (!link || !link->has_session() || !standing(router)) return;
   Peer& peer = peer_on(*link);
   if (std::max(peer.holds[router], peer.pleaded[router]) >= held->second->version) return;
   pb::Control message;
   *message.mutable_admissions()->add_admissions() = held->second->envelope;
-  if (context_.neighbors.send(neighbor, message)) peer.pleaded[router] = held->second->version;
+  if (context_.links.send(neighbor, message)) peer.pleaded[router] = held->second->version;
 }
 
-Admissions::Peer& Admissions::peer_on(const link::Link& link) {
+Admissions::Peer& Admissions::peer_on(const link::Neighbor& link) {
   Peer& peer = peers_[link.neighbor()];
-  if (peer.opened == link.session()->opened()) return peer;
-  peer = {.opened = link.session()->opened()};
+  if (peer.opened == link.opened()) return peer;
+  peer = {.opened = link.opened()};
   offers_.open(link.neighbor());
   const bool is_bulk = in_force_.size() > limits::kManyLinks;
   for (const auto& [router, admission] : in_force_) tell(link.neighbor(), peer, *admission, is_bulk);
@@ -173,7 +174,7 @@ Admissions::Peer& Admissions::peer_on(const link::Link& link) {
 void Admissions::tell(RouterId neighbor, Peer& peer, const Admission& admission, bool is_bulk) {
   const RouterId router = admission.router();
   if (holds(peer.holds, admission)) return;
-  if (is_bulk && router != context_.self.id() && !context_.neighbors.feeds().is_fed(neighbor)) {
+  if (is_bulk && router != context_.self.id() && !context_.links.feeds().is_fed(neighbor)) {
     offers_.offer(neighbor, router);
   } else {
     owe(peer, router);
@@ -193,8 +194,8 @@ link::Offers::Item Admissions::item_of(RouterId author) const {
 }
 
 Rejection Admissions::on_offers(RouterId from, const pb::Offers& offers) {
-  const link::Link* link = context_.links.find(from);
-  if (!link || !link->session()) return std::nullopt;
+  const link::Neighbor* link = context_.links.find(from);
+  if (!link || !link->has_session()) return std::nullopt;
   peer_on(*link);
   return offers_.on_message(from, offers);
 }
@@ -217,8 +218,8 @@ const Admission* Admissions::standing(RouterId router) const {
 }
 
 Rejection Admissions::on_message(RouterId from, const pb::Admissions& bundle) {
-  const link::Link* link = context_.links.find(from);
-  if (!link || !link->session()) return std::nullopt;
+  const link::Neighbor* link = context_.links.find(from);
+  if (!link || !link->has_session()) return std::nullopt;
   Peer& peer = peer_on(*link);
   for (const pb::Signed& envelope : bundle.admissions()) {
     if (const auto fault = take(from, peer, envelope)) return context_.counters.reject(fault);
@@ -282,7 +283,7 @@ bool Admissions::take_turn() {
 void Admissions::serve_all() {
   bool is_any_left = false;
   for (const auto& link : context_.links.all()) {
-    if (!link->session()) continue;
+    if (!link->has_session()) continue;
     Peer* peer = link->state() == link::State::kUp && link->has_room() ? &peer_on(*link) : nullptr;
     if (peer) serve(*link, *peer);
     is_any_left |= !peer || !peer->owed.empty();
@@ -309,7 +310,7 @@ void Admissions::review() {
   for (auto& [neighbor, peer] : peers_) {
     for (const auto& [router, envelope] : std::exchange(peer.early, {})) {
       if (!take(neighbor, peer, envelope)) continue;
-      if (link::Link* link = context_.links.find(neighbor)) link->on_waste();
+      if (link::Neighbor* link = context_.links.find(neighbor)) link->on_waste();
       break;
     }
   }
@@ -346,13 +347,16 @@ void Admissions::enforce(const Held& changes) {
   Held begun;
   Held ended;
   for (const auto& [router, admission] : changes) {
+    const uint64_t limit_bps = admission ? kBpsInMbps * admission->input_limit_mbps : 0;
+    if (limit_bps > 0 || input_limits_.contains(router))
+      context_.counts.tell(&boundary::Counts::set_input_limit, router, limit_bps);
     input_limits_.erase(router);
     if (!admission) {
       ended.insert(in_force_.extract(router));
       versions_.erase(router);
       continue;
     }
-    if (admission->input_limit_mbps > 0) input_limits_[router] = kBpsInMbps * admission->input_limit_mbps;
+    if (limit_bps > 0) input_limits_[router] = limit_bps;
     versions_[router] = admission->version;
     if (in_force_.insert_or_assign(router, admission).second) {
       unannounced_.exchange(router, true);
@@ -364,7 +368,7 @@ void Admissions::enforce(const Held& changes) {
   if (listener_ && (!begun.empty() || !ended.empty())) listener_->on_congestion_changed(begun, ended);
 }
 
-void Admissions::serve(const link::Link& link, Peer& peer) {
+void Admissions::serve(const link::Neighbor& link, Peer& peer) {
   if (peer.owed.empty() || !peer.bundles.due(context_.clock.now())) return;
   std::erase_if(peer.owed, [&](RouterId router) {
     return !in_force_.contains(router) || holds(peer.holds, *in_force_.at(router));
@@ -382,7 +386,7 @@ void Admissions::serve(const link::Link& link, Peer& peer) {
     *message.mutable_admissions()->add_admissions() = admission.envelope;
   }
   if (bundled.empty()) return void(peer.bundles = Ticker(limits::kAdmissionSpacing));
-  if (!context_.neighbors.send(link.neighbor(), message)) return;
+  if (!context_.links.send(link.neighbor(), message)) return;
   for (const Admission* admission : bundled) {
     peer.holds[admission->router()] = admission->version;
     if (unannounced_.exchange(admission->router(), false) && listener_) listener_->on_announced(admission->id());

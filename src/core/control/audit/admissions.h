@@ -10,11 +10,10 @@
 // judge has accepted, every router connected to that judge comes to hold.
 #pragma once
 
+#include "boundary/guarantees.h"
 #include "control/audit/admission_store.h"
 #include "control/context.h"
 #include "control/flood/offers.h"
-#include "dataplane/count/guaranteed_rates.h"
-#include "dataplane/count/overflows.h"
 
 namespace tallymesh::audit {
 
@@ -48,7 +47,7 @@ class Admissions final : link::Offers::Owner {
     ~Listener() = default;
   };
 
-  Admissions(control::Context& context, const count::Overflows& overflows) : context_(context), overflows_(overflows) {}
+  explicit Admissions(control::Context& context) : context_(context) {}
   void set_listener(Listener& listener) { listener_ = &listener; }
   // At boot.
   void load(const std::map<std::string, std::string>& stored);
@@ -107,7 +106,7 @@ class Admissions final : link::Offers::Owner {
   Held all_known() const;
   void tell(RouterId neighbor, Peer& peer, const Admission& admission, bool is_bulk);
   void owe(Peer& peer, RouterId author);
-  Peer& peer_on(const link::Link& link);
+  Peer& peer_on(const link::Neighbor& link);
   bool stands(RouterId router, Admission::Version version) const;
   bool is_void(RouterId router, Admission::Version version) const;
   const Admission* standing(RouterId router) const;
@@ -120,10 +119,9 @@ class Admissions final : link::Offers::Owner {
   void write();
   void enforce(const Held& changes);
   void serve_all();
-  void serve(const link::Link& link, Peer& peer);
+  void serve(const link::Neighbor& link, Peer& peer);
 
   control::Context& context_;
-  const count::Overflows& overflows_;
   Instant supposed_until_{};
   Instant unknown_until_{};
   bool has_overflowed_ = false;  // for the disk
@@ -142,7 +140,7 @@ class Admissions final : link::Offers::Owner {
   std::map<RouterId, Peer> peers_;
   bool is_any_owed_ = false;  // or a link may have no Peer for its session yet
   uint64_t sessions_seen_ = 0;
-  link::Offers offers_{context_.clock, context_.counters, context_.neighbors, *this, limits::kAdmissionSpacing};
+  link::Offers offers_{context_.clock, context_.counters, context_.links, *this, limits::kAdmissionSpacing};
   TokenBucket few_{0.1, 4};             // that go in full to every neighbour
   std::optional<MeshTime> stored_end_;  // of its own admission on the disk, until the time is known
   Instant cause_lasts_until_{};

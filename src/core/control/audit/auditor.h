@@ -1,5 +1,4 @@
-// The parts of the audit, joined. A packet meets those from tally/; the tracer and what follows it wake only when a
-// tally does not balance.
+// The parts of the audit, joined. The tracer and what follows it wake only when a worker's tally does not balance.
 #pragma once
 
 #include "control/audit/drain_watch.h"
@@ -9,39 +8,25 @@
 #include "control/audit/link_watch.h"
 #include "control/audit/probation_store.h"
 #include "control/key_exchange.h"
-#include "dataplane/count/tallies.h"
 
 namespace tallymesh::audit {
 
 struct Auditor {
-  Auditor(control::Context shared, routing::RouteTable& table, count::Observer& observer,
-          Investigation::Listener& listener)
+  Auditor(control::Context shared, routing::RouteTable& table, Investigation::Listener& listener)
       : context(std::move(shared)),
-        log(context.clock, context.secret, context.trace_age() + limits::kLogSlack),
-        ingress(context, observer, investigation),
-        egress(context),
-        notes(context),
-        segment_counters(context),
-        overflows(context, segment_counters),
-        exchange(context, segment_counters, overflows, guarantees, admissions, backlogs, stalls, penalty),
-        tracer(context, log, penalty, [this](auto&&... trouble) { investigation.on_trouble(trouble...); }),
+        exchange(context, admissions, backlogs, stalls, penalty),
+        tracer(context, penalty, [this](auto&&... trouble) { investigation.on_trouble(trouble...); }),
         copy_tester(context, table),
         investigation(context, table, tracer, listener, copy_tester) {
-    guarantees.follow(admissions.input_limits());
     tracer.set_on_loss([this](auto&&... loss) { investigation.on_loss_found(loss...); });
     context.ledger.set_annotate([this](verdict::Declaration& declaration) { annotate(declaration); });
   }
   Auditor(const Auditor&) = delete;
 
-  count::Tallies tallies() { return {log, ingress, egress, notes, segment_counters, overflows, guarantees}; }
-
   // With a new boot id: what was counted before says nothing about the times to come.
   void forget() {
     if (admissions.knows_of_overflow()) admissions.suppose_overflow();
-    log.clear();
-    segment_counters.clear();
-    egress.clear();
-    overflows.clear();
+    context.counts->forget();
     stalls.clear();
     link_watch.forget();
   }
@@ -54,14 +39,9 @@ struct Auditor {
     probations.forgive(router);
   }
 
-  // The tallies are polled by the forwarder, which sends their probes and reports.
   void poll() {
     key_exchange.poll();
-    context.keys.poll();
-    log.poll();
-    notes.poll();
-    segment_counters.poll();
-    overflows.poll();
+    context.counts.tell(&boundary::Counts::poll);
     admissions.poll();
     exchange.poll();
     link_watch.charge_failures();
@@ -74,13 +54,13 @@ struct Auditor {
 
   // Once a second.
   void review(uint64_t socket_drops) {
-    guarantees.poll();
+    context.counts.tell(&boundary::Counts::review);
     link_watch.judge_wires(socket_drops, context.topology, context.ledger);
     if (link_watch.was_cut_off(context.topology)) context.ledger.on_cut_off();
     if (!context.links.caught_up()) return;
     probations.review();
     context.ledger.declare_again();
-    investigation.resume(ingress);
+    investigation.resume();
     investigation.retry_lossy_routes();
   }
 
@@ -105,14 +85,7 @@ struct Auditor {
   ProbationStore probations{context.self, context.clock, context.ledger, penalty};
   LinkWatch link_watch{context.clock, context.links, context.self.id(), penalty};
   DrainWatch drains{context.clock, context.links, context.topology, context.self.id()};
-  count::PacketLog log;
-  count::SentRuns ingress;
-  count::ReceivedRuns egress;
-  count::LossNotes notes;
-  count::SegmentCounters segment_counters;
-  count::Overflows overflows;
-  count::GuaranteedRates guarantees{context.clock, context.topology, context.self.certificate};
-  Admissions admissions{context, overflows};
+  Admissions admissions{context};
   Backlogs backlogs{context};
   Stalls stalls{context.clock};
   Exchange exchange;

@@ -2,14 +2,14 @@
 // the traffic if there is no other way. So only what this router sees for itself makes a failure a planned one.
 #pragma once
 
+#include "control/neighbor/neighbors.h"
 #include "control/routing/topology.h"
-#include "dataplane/link/links.h"
 
 namespace tallymesh::audit {
 
 class DrainWatch {
  public:
-  DrainWatch(const Clock& clock, const link::Links& links, const routing::Topology& topology, RouterId self)
+  DrainWatch(const Clock& clock, const link::Neighbors& links, const routing::Topology& topology, RouterId self)
       : clock_(clock), links_(links), topology_(topology), self_(self) {}
 
   void poll();
@@ -37,7 +37,7 @@ class DrainWatch {
   Duration idle_time(Drains::key_type drain) const;
 
   const Clock& clock_;
-  const link::Links& links_;
+  const link::Neighbors& links_;
   const routing::Topology& topology_;
   RouterId self_;
   Drains last_used_;

@@ -5,9 +5,9 @@
 
 #include "base/invariant.h"
 #include "base/segments.h"
+#include "boundary/sample.h"
 #include "control/audit/short_answer.h"
 #include "control/routing/paths.h"
-#include "dataplane/count/sample.h"
 
 namespace tallymesh::audit {
 namespace {
@@ -63,20 +63,27 @@ bool restore_by(const Segment* segment, Summary& answer) {
 void Exchange::poll() {
   if (turns_.due(context_.clock.now())) resends_.clear();
   withheld_verdicts_.poll();
+  keep_accounts();
+
+  const uint64_t enough = context_.counters.summaries + limits::kOpeningsAtOnce;
+  for (auto queue = due_.begin(); !due_.empty() && context_.counters.summaries < enough;) {
+    if (queue == due_.end()) queue = due_.begin();
+    const auto held = context_.counts.hold();
+    Segment* segment = segment_counters_.find(queue->second.front());
+    if (segment && std::exchange(segment->is_due, false) && due(*segment)) open(*segment);
+    queue->second.pop_front();
+    queue = queue->second.empty() ? due_.erase(queue) : std::next(queue);
+  }
+}
+
+void Exchange::keep_accounts() {
+  const auto held = context_.counts.hold();
   for (Segment* segment : accounts_.keep()) {
     segment->is_answered = false;
     const auto span = segment->is_due ? std::nullopt : due(*segment);
     if (!span) continue;
     segment->is_due = true;
     due_[std::bit_width(segment->packets(*span)) / 3].push_back(segment->route);
-  }
-  const uint64_t enough = context_.counters.summaries + limits::kOpeningsAtOnce;
-  for (auto queue = due_.begin(); !due_.empty() && context_.counters.summaries < enough;) {
-    if (queue == due_.end()) queue = due_.begin();
-    Segment* segment = segment_counters_.find(queue->second.front());
-    if (segment && std::exchange(segment->is_due, false) && due(*segment)) open(*segment);
-    queue->second.pop_front();
-    queue = queue->second.empty() ? due_.erase(queue) : std::next(queue);
   }
 }
 
@@ -147,11 +154,12 @@ void Exchange::on_message(RouterId from, const pb::Exchange& message) {
       context_.refusal_of(route) == Drop::kBadRoute) {
     return counters.count(Reject::kOffRoute);
   }
+  const auto held = context_.counts.hold();
   if (!is_covered(*summary, position)) return counters.count(Reject::kOutOfWindow);
   if (position + 1 < route.size()) return relay(*summary, position, message);
   if (is_short(*summary) && !restore_by(segment_counters_.find(reversed(route)), incoming_))
     return counters.count(Reject::kRepeated);
-  const wire::PairKey* key = context_.keys.key_for(route.front());
+  const wire::PairKey* key = context_.counts->key_for(route.front());
   if (!key || tag_of(*key, summary->envelope, message.sample()) != message.tag())
     return counters.count(Reject::kBadTag);
   Segment* segment =
@@ -172,7 +180,7 @@ bool Exchange::is_covered(const Summary& summary, size_t position) const {
   // The clock may have been slewed back once between taking a packet and the link's coming up.
   const MeshTime first_taken = start_of(span.first) - limits::kLongestLifetime - limits::kSlewPerPeriod;
   const auto is_unbroken = [&](size_t place) {
-    const link::Link* link = context_.links.find(route[place]);
+    const link::Neighbor* link = context_.links.find(route[place]);
     return link && link->came_up_before(first_taken) && link->peer_generation() == summary.generation(place);
   };
   return summary.generation(position) == context_.self.certificate.generation &&
@@ -196,7 +204,7 @@ void Exchange::relay(const Summary& summary, size_t position, const pb::Exchange
   onward.set_tag(message.tag());
   onward.set_sample(message.sample());
   for (size_t place = 1; place < position; ++place) onward.add_overflows(noted(message, place));
-  onward.add_overflows(overflows_.of(reversed(route), span_of(summary)).all);
+  onward.add_overflows(context_.counts->overflow_of(reversed(route), span_of(summary)).all);
   if (std::ranges::max(onward.overflows()) == 0) onward.clear_overflows();
   confess(summary);
   for (size_t place = 1; place <= position; ++place) {
@@ -220,25 +228,26 @@ void Exchange::confess(const Summary& summary) {
   const Route route = summary.route();
   const auto& shares = summary.says.sent().packets();
   const double normal = limits::kNormalLoss * std::reduce(shares.begin(), shares.end(), 0.0);
-  const uint64_t dropped = overflows_.of(route, span_of(summary)).all;
-  if (!overflows_.is_exact(span_of(summary)) && objections + 1 < limits::kObjections) return;
+  const uint64_t dropped = context_.counts->overflow_of(route, span_of(summary)).all;
+  if (!segment_counters_.is_exact(span_of(summary)) && objections + 1 < limits::kObjections) return;
   if (!admissions_.knows_of_overflow() && objections < limits::kObjections) return;
   if (!admissions_.may_have_overflowed()) return;
-  if (dropped != count::Overflows::kAnyNumber && static_cast<double>(overflows_.total()) <= limits::kFewPackets) return;
+  if (dropped != count::kAnyNumber && static_cast<double>(context_.counts->total_overflow()) <= limits::kFewPackets)
+    return;
   if (static_cast<double>(dropped * (route.size() - 2)) <= normal) return;
   if (lay_to_slowdown(summary) || (objections == 0 && !admissions_.admits())) return;
-  dropped == count::Overflows::kAnyNumber ? admissions_.admit_ignorance() : admissions_.admit();
+  dropped == count::kAnyNumber ? admissions_.admit_ignorance() : admissions_.admit();
 }
 
 // False unless the overflow was at the next router's slow-down request, which must then confess in this one's place.
 bool Exchange::lay_to_slowdown(const Summary& summary) {
   const Route route = summary.route();
   const RouterId next = std::ranges::find(route, context_.self.id())[1];
-  const link::Link* link = context_.links.find(next);
+  const link::Neighbor* link = context_.links.find(next);
   const Instant began = context_.clock.instant_of_packet_time(start_of(summary.says.first())) - limits::kLargestSkew;
-  if (!link || !link->session() || !link->session()->slowdown().has_cost_packets_since(began, context_.clock.now()))
-    return false;
-  if (summary.says.objections() > 0 || admissions_.input_limits().contains(next)) link->session()->tell_of_slowing();
+  if (!link || !link->link()->has_slowdown_cost_packets_since(began)) return false;
+  if (summary.says.objections() > 0 || admissions_.input_limits().contains(next))
+    link->link().tell(&boundary::Link::tell_of_slowing);
   return true;
 }
 
@@ -263,7 +272,7 @@ Summary Exchange::sign(const Route& route, Span span, pb::Summary says, pb::Samp
   sample.set_stalled_first(stalled.first);
   sample.set_stalled_end(stalled.end);
   sample.SerializeToString(message.mutable_sample());
-  if (const wire::PairKey* key = context_.keys.key_for(route.back()))
+  if (const wire::PairKey* key = context_.counts->key_for(route.back()))
     message.set_tag(tag_of(*key, own.envelope, message.sample()));
   if (own.is_answer() && !incoming_.says.blind() && context_.self.certificate.sends_short_forms())
     message.mutable_summary()->set_body(short_body(own.says, incoming_.says));
@@ -297,7 +306,7 @@ void Exchange::send_message(const Summary& summary, size_t position) {
       admissions_.admit_backlog();
     if (is_repeat) return;
   }
-  if (context_.neighbors.send(route[position + 1], outgoing_, line))
+  if (context_.links.send(route[position + 1], outgoing_, line))
     context_.counters.summary_bytes += outgoing_.ByteSizeLong();
 }
 
@@ -366,7 +375,7 @@ OverflowReports Exchange::overflowed(const Route& route, const Summary& theirs, 
     const bool is_declared = admissions_.excuses(route[hop]) || admissions_.excuses_links_to(route[hop + 1]);
     (is_declared ? overflow_reports.declared : overflow_reports.undeclared) += packets;
     overflow_reports.is_forgotten |=
-        !is_declared && packets == count::Overflows::kAnyNumber &&
+        !is_declared && packets == count::kAnyNumber &&
         !context_.topology.was_up_since(route[hop], route[hop + 1], began - limits::kEpisodeGap);
     if (admissions_.excuses_guarantees_to(route[hop + 1], theirs.says.first()))
       overflow_reports.beyond_guarantees += packets;

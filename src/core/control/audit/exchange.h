@@ -28,16 +28,14 @@ class Exchange {
  public:
   using Edit = std::function<void(pb::Summary&)>;
 
-  Exchange(control::Context& context, count::SegmentCounters& segment_counters, const count::Overflows& overflows,
-           const count::GuaranteedRates& guarantees, Admissions& admissions, Backlogs& backlogs, const Stalls& stalls,
+  Exchange(control::Context& context, Admissions& admissions, Backlogs& backlogs, const Stalls& stalls,
            Penalty& penalty)
       : context_(context),
-        segment_counters_(segment_counters),
-        overflows_(overflows),
+        segment_counters_(context.counts->segments()),
         admissions_(admissions),
         backlogs_(backlogs),
         stalls_(stalls),
-        accounts_(context, segment_counters, overflows, guarantees, penalty),
+        accounts_(context, penalty),
         withheld_verdicts_(context.clock, context.ledger, penalty) {}
 
   // Sees each summary before it is signed.
@@ -47,13 +45,18 @@ class Exchange {
   void poll();
   bool sees_outage() const { return accounts_.sees_outage(); }
   void forgive(RouterId router) {
+    const auto held = context_.counts.hold();
     accounts_.forgive(router);
     forget_withheld_verdicts({router}, Instant::max());
   }
   void forget_withheld_verdicts(const Route& part, Instant until) { withheld_verdicts_.forgive(part, until); }
-  void forget_judged_loss(const Route& part, Instant until) { accounts_.forget_judged_loss(part, until); }
+  void forget_judged_loss(const Route& part, Instant until) {
+    const auto held = context_.counts.hold();
+    accounts_.forget_judged_loss(part, until);
+  }
 
  private:
+  void keep_accounts();
   std::optional<count::Span> due(const count::Segment& segment) const;
   void open(count::Segment& segment);
   Delays delays_on(const Route& route) const;
@@ -70,8 +73,7 @@ class Exchange {
   OverflowReports overflowed(const Route& route, const verdict::Summary& theirs, const pb::Exchange& message) const;
 
   control::Context& context_;
-  count::SegmentCounters& segment_counters_;
-  const count::Overflows& overflows_;
+  count::Segments& segment_counters_;  // only while the worker is held
   Admissions& admissions_;
   Backlogs& backlogs_;
   const Stalls& stalls_;

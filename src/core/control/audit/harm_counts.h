@@ -10,8 +10,8 @@
 #include <bitset>
 #include <map>
 
+#include "boundary/outcomes.h"
 #include "control/context.h"
-#include "dataplane/count/sent_runs.h"
 
 namespace tallymesh::audit {
 

@@ -130,7 +130,7 @@ void Investigation::on_excluded(const verdict::Exclusion& exclusion) {
   }
 }
 
-void Investigation::resume(const count::SentRuns& tallies) {
+void Investigation::resume() {
   const Instant now = context_.clock.now();
   if (!first_own_epoch_) first_own_epoch_ = context_.ledger.next_epoch();
   const auto when = [&](const Inherited& one) {
@@ -148,8 +148,7 @@ void Investigation::resume(const count::SentRuns& tallies) {
     if (part->verdict == verdict::Verdict::kAccused) next.epoch = std::min(next.epoch, part->epoch);
   }
   const std::vector<routing::Tree> trees = ways_before(next);
-  std::set<RouterId> egresses;
-  tallies.for_each([&](const Route& route, const auto&) { egresses.insert(route.back()); });
+  const std::set<RouterId> egresses = context_.counts->egresses();
   for (const RouterId egress : egresses) {
     std::vector<Route> routes;
     for (const routing::Tree& tree : trees)

@@ -27,7 +27,7 @@ struct Incident {
   }
 };
 
-class Investigation final : public count::SentRuns::Listener {
+class Investigation final : public count::DamageListener {
  public:
   // Whoever chooses routes.
   class Listener {
@@ -63,7 +63,7 @@ class Investigation final : public count::SentRuns::Listener {
   void poll();
   // Once a second. A restart forgets every case, and an accused link carries nothing that could open one again. So a
   // recent accusation from before this router started is taken for harm to the traffic that used to cross it.
-  void resume(const count::SentRuns& tallies);
+  void resume();
   // Once a second. A dropper shows nothing without a victim, so what is lossy gets copies of its last one's packets.
   void retry_lossy_routes();
   const HarmCounts& harm() const { return harm_; }

@@ -3,14 +3,14 @@
 #pragma once
 
 #include "control/audit/penalty.h"
+#include "control/neighbor/neighbors.h"
 #include "control/routing/partitions.h"
-#include "dataplane/link/links.h"
 
 namespace tallymesh::audit {
 
 class LinkWatch {
  public:
-  LinkWatch(const Clock& clock, link::Links& links, RouterId self, Penalty& penalty)
+  LinkWatch(const Clock& clock, link::Neighbors& links, RouterId self, Penalty& penalty)
       : clock_(clock), links_(links), self_(self), penalty_(penalty) {}
 
   void on_link_down(RouterId neighbor) {
@@ -54,10 +54,10 @@ class LinkWatch {
     const bool is_own_fault = std::exchange(had_overflowed_, has_overflowed) || has_overflowed;
     std::vector<RouterId> cut;
     for (const auto& link : links_.all()) {
-      if (is_own_fault) link->wire_loss().excuse();
-      if (!link->wire_loss().judge()) continue;
-      link->wire_loss().was_cut() ? cut.push_back(link->neighbor())
-                                  : penalty_.report({self_, link->neighbor()}, Offence::kBadWire, clock_.now());
+      const boundary::WireFault fault = link->link()->judge_wire(is_own_fault);
+      if (fault == boundary::WireFault::kCuts) cut.push_back(link->neighbor());
+      if (fault == boundary::WireFault::kLoss)
+        penalty_.report({self_, link->neighbor()}, Offence::kBadWire, clock_.now());
     }
     const auto was_cut = [&](RouterId a, RouterId b) {
       return (a == self_ || b == self_) && std::ranges::count(cut, a == self_ ? b : a) > 0;
@@ -68,8 +68,8 @@ class LinkWatch {
 
  private:
   bool may_have_stepped(RouterId neighbor) const {
-    const link::Link* link = links_.find(neighbor);
-    if (!link || !link->session() || link->state() == link::State::kUp) return false;
+    const link::Neighbor* link = links_.find(neighbor);
+    if (!link || !link->has_session() || link->state() == link::State::kUp) return false;
     const auto reading = link->clock_reading();
     return !reading || reading->is_beyond(limits::kFarOff);
   }
@@ -82,7 +82,7 @@ class LinkWatch {
   }
 
   const Clock& clock_;
-  link::Links& links_;
+  link::Neighbors& links_;
   RouterId self_;
   Penalty& penalty_;
   std::vector<std::pair<RouterId, Instant>> uncharged_;

@@ -10,8 +10,8 @@
 
 #include <absl/functional/function_ref.h>
 
+#include "boundary/segment.h"
 #include "control/audit/offences.h"
-#include "dataplane/count/segment.h"
 
 namespace tallymesh::audit {
 
@@ -23,7 +23,7 @@ struct OverflowReports {
   bool is_forgotten = false;      // one that has not declared itself has restarted since, and cannot tell
 };
 
-// Of CPU, among the routers around the judge: see link/overload.h.
+// Of CPU, among the routers around the judge: see boundary/overload.h.
 struct Shortage {
   bool touched_span = false;    // there has been one since the span's first packets
   bool stalls_segment = false;  // there is one now, and the segment's second router is among those that stall

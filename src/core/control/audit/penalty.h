@@ -5,9 +5,9 @@
 
 #include <map>
 
+#include "boundary/overload.h"
 #include "control/audit/offences.h"
 #include "control/ledger/ledger.h"
-#include "dataplane/link/overload.h"
 
 namespace tallymesh::audit {
 

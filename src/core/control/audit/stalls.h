@@ -5,7 +5,7 @@
 #include <deque>
 
 #include "base/clock.h"
-#include "dataplane/count/segment.h"
+#include "boundary/segment.h"
 
 namespace tallymesh::audit {
 

@@ -8,10 +8,10 @@
 
 #include <map>
 
+#include "boundary/outcomes.h"
 #include "control/audit/copy_tester.h"
 #include "control/audit/tracer.h"
 #include "control/context.h"
-#include "dataplane/count/sent_runs.h"
 
 namespace tallymesh::audit {
 

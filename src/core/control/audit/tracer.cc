@@ -7,11 +7,17 @@ namespace tallymesh::audit {
 namespace {
 
 using verdict::Statement;
+using Search = boundary::Lookup::Search;
 
 constexpr Duration kShortestSettling = limits::kTraceHopWait / 2;
 constexpr Duration kLongestSettling = limits::kTraceHopWait * 4 / 5;  // the router behind must not give up meanwhile
 constexpr Duration kFollowUpTime = 3s;  // accusations that come further apart would wait in vain
 constexpr double kServedPerSecond = 2 * limits::kTracesPerSecond;  // for each asker
+
+// For a packet that is in flight to get its ACK.
+Duration settling_time(Duration round_trip) {
+  return std::clamp(limits::kQueueTime + round_trip + limits::kAckDelay, kShortestSettling, kLongestSettling);
+}
 
 // Of a packet that we stamped and handed to it ourselves, though it tells us that our clocks agree. No third router has
 // a part in that. A liar that has lured us to a false time gives itself away so, long before any summary is due.
@@ -40,8 +46,8 @@ void Tracer::ask(pb::Question question, Bytes bytes, bool is_lone) {
     pause->second.until = context_.clock.now() + pause->second.length;
   }
   ++context_.counters.traces;
-  answer(*subject, {true, search_link(*subject), contradicted_.contains(subject->trail.back()), is_lone}, std::nullopt,
-         nullptr);
+  answer(*subject, look_up(*subject, Search::kOnce), {true, contradicted_.contains(subject->trail.back()), is_lone},
+         std::nullopt, nullptr);
 }
 
 Instant Tracer::next_question(RouterId egress, bool is_lone) const {
@@ -62,12 +68,13 @@ bool Tracer::on_trace(RouterId from, const pb::Trace& trace) {
     return reject(Reject::kBadSignature);
   }
   const bool is_paid_for = admit(*subject, trace.opening());
-  const bool may_be_held = !is_paid_for || search_link(*subject);
-  if (is_paid_for && may_be_held && subject->question == pb::MISSING) {
-    const Instant until = context_.clock.now() + settling_time(*subject);
+  const bool may_wait = is_paid_for && subject->question == pb::MISSING;
+  const auto found = look_up(*subject, may_wait ? Search::kUntilLeft : is_paid_for ? Search::kOnce : Search::kNone);
+  if (may_wait && found.may_be_held) {
+    const Instant until = context_.clock.now() + settling_time(found.round_trip);
     waiting_.push_back({trace.subject(), std::move(*previous), trace.opening(), until, trace.follows_up()});
   } else {
-    answer(*subject, {is_paid_for, may_be_held, trace.follows_up()}, std::move(previous), &trace.opening());
+    answer(*subject, found, {is_paid_for, trace.follows_up()}, std::move(previous), &trace.opening());
   }
   return is_paid_for;
 }
@@ -83,11 +90,17 @@ void Tracer::answer_waiting() {
   for (Waiting& waiting : std::exchange(waiting_, {})) {
     const auto subject = Subject::read(pb::MISSING, as_bytes(waiting.subject), context_.self.id());
     if (!subject) continue;
-    const bool may_be_held = !budget_of(subject->trail.front()).has_room(context_.clock.now()) || search_link(*subject);
-    if (may_be_held && context_.clock.now() < waiting.until) {
+    const bool may_search = budget_of(subject->trail.front()).has_room(context_.clock.now());
+    const bool may_wait = context_.clock.now() < waiting.until;
+    if (may_wait && !may_search) {
+      waiting_.push_back(std::move(waiting));
+      continue;
+    }
+    const auto found = look_up(*subject, may_wait ? Search::kUntilLeft : may_search ? Search::kOnce : Search::kNone);
+    if (may_wait && found.may_be_held) {
       waiting_.push_back(std::move(waiting));
     } else {
-      answer(*subject, {true, may_be_held, waiting.follows_up}, std::move(waiting.previous), &waiting.opening);
+      answer(*subject, found, {true, waiting.follows_up}, std::move(waiting.previous), &waiting.opening);
     }
   }
 }
@@ -130,24 +143,18 @@ bool Tracer::has_room_ahead(const Subject& subject) {
   return budget.take(context_.clock.now(), limits::traces_worth(subject.trail.size()));
 }
 
-// Whether the next link holds the packet. To look at a window's worth of frames costs about as much as a trace.
-bool Tracer::search_link(const Subject& subject) {
-  const link::Session* session = session_ahead(context_, subject);
-  size_t searched = 0;
-  const bool is_held = session && session->holds(subject.bytes, &searched);
-  budget_of(subject.trail.front()).spend(static_cast<double>(searched) / limits::kWindowDatagrams);
-  return is_held;
+// To look at a window's worth of frames costs about as much as a trace.
+boundary::LookupResult Tracer::look_up(const Subject& subject, Search search) {
+  const wire::Packet* packet = subject.packet ? &*subject.packet : nullptr;
+  const auto found = context_.counts->look_up({subject.bytes, subject.header, packet, subject.position(), search});
+  if (search != Search::kNone)
+    budget_of(subject.trail.front()).spend(static_cast<double>(found.searched) / limits::kWindowDatagrams);
+  return found;
 }
 
-// For a packet that is in flight to get its ACK.
-Duration Tracer::settling_time(const Subject& subject) const {
-  const Duration round_trip = session_ahead(context_, subject)->round_trip();
-  return std::clamp(limits::kQueueTime + round_trip + limits::kAckDelay, kShortestSettling, kLongestSettling);
-}
-
-void Tracer::answer(const Subject& subject, Standing standing, std::optional<Statement> previous,
-                    const pb::Signed* opening) {
-  pb::Statement says = testify(context_, log_, subject, previous ? &*previous : nullptr, standing.may_be_held);
+void Tracer::answer(const Subject& subject, const boundary::LookupResult& found, Standing standing,
+                    std::optional<Statement> previous, const pb::Signed* opening) {
+  pb::Statement says = testify(context_, subject, found, previous ? &*previous : nullptr);
   // Or a second question about one route header would pass for a replay.
   if (!previous) says.set_after(std::to_string(context_.counters.traces));
   const bool has_next = subject.hop + 1 < subject.trail.size();
@@ -175,7 +182,7 @@ void Tracer::pass_on(const Subject& subject, Open open, const pb::Signed* openin
   trace.set_subject(std::string(as_text(subject.bytes)));
   *trace.mutable_statement() = own.envelope;
   *trace.mutable_opening() = opening ? Statement::read(*opening).value_or(own).envelope : own.envelope;
-  if (!context_.neighbors.send(subject.trail[subject.hop + 1], message, {subject.trail.front()})) return conclude(open);
+  if (!context_.links.send(subject.trail[subject.hop + 1], message, {subject.trail.front()})) return conclude(open);
   std::string digest = wire::digest_of(own.envelope);
   open_.emplace(std::move(digest), std::move(open));
 }
@@ -246,7 +253,7 @@ void Tracer::conclude(const Open& open) {
   for (const Statement& statement : std::span(open.statements).subspan(1)) {
     *testimony.add_statements() = statement.envelope;
   }
-  context_.neighbors.send(open.trail[open.hop - 1], message, {open.trail.front()});
+  context_.links.send(open.trail[open.hop - 1], message, {open.trail.front()});
 }
 
 void Tracer::accuse(std::span<const Statement> statements, bool follows_up) {

@@ -20,8 +20,8 @@ class Tracer {
   using OnLoss = std::function<void(const pb::Statement& own, size_t hop, bool is_contradiction)>;
   using Edit = std::function<void(Bytes subject, pb::Statement&)>;
 
-  Tracer(control::Context& context, const count::PacketLog& log, Penalty& penalty, OnTrouble on_trouble)
-      : context_(context), log_(log), penalty_(penalty), on_trouble_(std::move(on_trouble)) {}
+  Tracer(control::Context& context, Penalty& penalty, OnTrouble on_trouble)
+      : context_(context), penalty_(penalty), on_trouble_(std::move(on_trouble)) {}
 
   void set_on_loss(OnLoss on_loss) { on_loss_ = std::move(on_loss); }
   // Sees each statement before it is signed.
@@ -43,7 +43,6 @@ class Tracer {
  private:
   struct Standing {
     bool is_paid_for;      // by the asker's budget, so that the question may be passed on
-    bool may_be_held;      // as in testify()
     bool follows_up;       // as in pb::Trace
     bool is_lone = false;  // at the asker
   };
@@ -84,10 +83,9 @@ class Tracer {
   TokenBucket new_budget() const;
   TokenBucket& budget_of(RouterId asker);
   bool has_room_ahead(const Subject& subject);
-  bool search_link(const Subject& subject);
-  Duration settling_time(const Subject& subject) const;
-  void answer(const Subject& subject, Standing standing, std::optional<verdict::Statement> previous,
-              const pb::Signed* opening);
+  boundary::LookupResult look_up(const Subject& subject, boundary::Lookup::Search search);
+  void answer(const Subject& subject, const boundary::LookupResult& found, Standing standing,
+              std::optional<verdict::Statement> previous, const pb::Signed* opening);
   void pass_on(const Subject& subject, Open open, const pb::Signed* opening);
   void conclude(const Open& open);
   void accuse(std::span<const verdict::Statement> statements, bool follows_up);
@@ -95,7 +93,6 @@ class Tracer {
   void tell_asker(const Open& open, std::span<const std::span<const verdict::Statement>> contradictions);
 
   control::Context& context_;
-  const count::PacketLog& log_;
   Penalty& penalty_;
   OnTrouble on_trouble_;
   OnLoss on_loss_ = [](const pb::Statement&, size_t, bool) {};

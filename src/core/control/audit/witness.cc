@@ -7,17 +7,16 @@ namespace {
 constexpr Duration kFullBefore = 300ms;
 constexpr Duration kFullAfter = 300ms;
 
-void describe(const control::Context& context, RouterId neighbor, bool blind, pb::Statement::Side& side) {
-  const link::Link* link = context.links.find(neighbor);
+void describe(RouterId neighbor, std::optional<BootId> boot, bool blind, pb::Statement::Side& side) {
   side.set_router(number(neighbor));
-  side.set_boot(link ? static_cast<uint64_t>(link->peer_boot()) : 0);
-  side.set_blind(blind || !link);
+  side.set_boot(static_cast<uint64_t>(boot.value_or(BootId{})));
+  side.set_blind(blind || !boot);
 }
 
-void enter(const count::PacketLog::Account& account, pb::Statement& statement) {
+void enter(const count::Logged& account, pb::Statement& statement) {
   statement.set_took(account.took);
   statement.set_age_ms(account.age_ms);
-  statement.set_unsure(account.fates[static_cast<size_t>(count::PacketLog::Fate::kUnsure)]);
+  statement.set_unsure(account.fates[static_cast<size_t>(count::Logged::Fate::kUnsure)]);
   for (const auto reason :
        {pb::Statement::OVERFLOW, pb::Statement::UNROUTABLE, pb::Statement::EXPIRED, pb::Statement::REFUSED}) {
     if (account.fates[reason] == 0) continue;
@@ -28,20 +27,13 @@ void enter(const count::PacketLog::Account& account, pb::Statement& statement) {
 }
 
 bool saw_full(const control::Context& context, const Subject& subject, const verdict::Statement& upstream) {
-  const link::Link* link = context.links.find(upstream.signer());
+  const link::Neighbor* link = context.links.find(upstream.signer());
   const MeshTime stamped = wire::nearest(subject.header.time, context.clock.packet_time());
   const Instant dropped = context.clock.instant_of_packet_time(stamped) + upstream.says.age_ms() * 1ms;
   // Of a route header from the future, or of several packets under one route header, the moment of the drop is not
   // known.
   const Duration doubt = upstream.says.took() == 1 && upstream.says.age_ms() > 0 ? 0s : 2 * limits::kLifetime;
-  return link && link->time_full(dropped - kFullBefore - doubt, dropped + kFullAfter + doubt) > 0s;
-}
-
-// Whether the packet may have left under an ACK that could not be checked.
-bool is_in_doubt(const control::Context& context, const Subject& subject, RouterId to) {
-  const link::Link* link = context.links.find(to);
-  const MeshTime stamped = wire::nearest(subject.header.time, context.clock.packet_time());
-  return link && link->is_in_doubt(stamped - limits::kLongestLifetime - limits::kLargestSkew);
+  return link && link->link()->time_full(dropped - kFullBefore - doubt, dropped + kFullAfter + doubt) > 0s;
 }
 
 }  // namespace
@@ -58,19 +50,11 @@ std::optional<Subject> Subject::read(pb::Question question, Bytes bytes, RouterI
   return subject;
 }
 
-const link::Session* session_ahead(const control::Context& context, const Subject& subject) {
+pb::Statement testify(const control::Context& context, const Subject& subject, const boundary::LookupResult& found,
+                      const verdict::Statement* previous) {
   const wire::RouteView& route = subject.header.route;
-  const size_t next = subject.question == pb::MISSING ? subject.hop + 1 : route.size() - subject.hop;
-  const link::Link* link = next < route.size() ? context.links.find(route[next]) : nullptr;
-  return link ? link->session() : nullptr;
-}
-
-pb::Statement testify(const control::Context& context, const count::PacketLog& log, const Subject& subject,
-                      const verdict::Statement* previous, bool may_be_held) {
-  const wire::RouteView& route = subject.header.route;
-  const size_t position = subject.question == pb::MISSING ? subject.hop : route.size() - 1 - subject.hop;
-  const RouterId from = route[position == 0 ? 0 : position - 1];
-  const auto account = subject.packet ? log.account(from, *subject.packet) : log.account(from, subject.header);
+  const size_t position = subject.position();
+  const count::Logged& account = found.logged;
 
   pb::Statement statement;
   statement.set_signer(number(context.self.id()));
@@ -80,7 +64,7 @@ pb::Statement testify(const control::Context& context, const count::PacketLog& l
   statement.set_subject(std::string(as_text(crypto::sha256(subject.bytes))));
   if (previous) statement.set_after(wire::digest_of(previous->envelope));
   enter(account, statement);
-  if (position > 0) describe(context, from, account.blind, *statement.mutable_upstream());
+  if (position > 0) describe(route[position - 1], found.upstream_boot, account.blind, *statement.mutable_upstream());
   if (previous && subject.question == pb::MISSING) {
     statement.mutable_upstream()->set_saw_full(saw_full(context, subject, *previous));
   }
@@ -88,11 +72,10 @@ pb::Statement testify(const control::Context& context, const count::PacketLog& l
     statement.set_delivered(account.others());
     return statement;
   }
-  const RouterId to = route[position + 1];
-  const bool can_contradict = subject.question == pb::SURPLUS || (account.others() > 0 && !may_be_held);
-  const bool is_blind = log.is_blind_to(to, subject.header) || (can_contradict && is_in_doubt(context, subject, to));
-  describe(context, to, account.is_void || is_blind, *statement.mutable_downstream());
-  if (account.others() > 0 && may_be_held) {
+  const bool can_contradict = subject.question == pb::SURPLUS || (account.others() > 0 && !found.may_be_held);
+  const bool is_blind = found.is_blind_downstream || (can_contradict && found.is_in_doubt);
+  describe(route[position + 1], found.downstream_boot, account.is_void || is_blind, *statement.mutable_downstream());
+  if (account.others() > 0 && found.may_be_held) {
     statement.set_unsure(statement.unsure() + account.others());
     statement.set_busy(subject.question == pb::MISSING);  // it may yet arrive, so the link must not be judged
   } else {

@@ -3,7 +3,6 @@
 #pragma once
 
 #include "control/context.h"
-#include "dataplane/count/packet_log.h"
 
 namespace tallymesh::audit {
 
@@ -16,16 +15,15 @@ struct Subject {
   Route trail;                         // the route, in the order of asking
   size_t hop;                          // this router's place on the trail
 
+  // This router's place on the route.
+  size_t position() const { return question == pb::MISSING ? hop : trail.size() - 1 - hop; }
+
   // Empty unless the route is simple and passes through `router`.
   static std::optional<Subject> read(pb::Question question, Bytes bytes, RouterId router);
 };
 
-// With the router that the packet goes to next, if there is one.
-const link::Session* session_ahead(const control::Context& context, const Subject& subject);
-
-// `previous` is the statement that came with the question, if any. `may_be_held` must be true unless that session is
-// known neither to queue the packet nor to wait for its ACK.
-pb::Statement testify(const control::Context& context, const count::PacketLog& log, const Subject& subject,
-                      const verdict::Statement* previous, bool may_be_held);
+// `previous` is the statement that came with the question, if any.
+pb::Statement testify(const control::Context& context, const Subject& subject, const boundary::LookupResult& found,
+                      const verdict::Statement* previous);
 
 }  // namespace tallymesh::audit

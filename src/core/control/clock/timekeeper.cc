@@ -72,7 +72,7 @@ void Timekeeper::poll() {
 }
 
 // Routers that are starting have a say only among themselves. A slow link may have nothing to say.
-std::optional<ClockVote> Timekeeper::vote_of(const Link& link) const {
+std::optional<ClockVote> Timekeeper::vote_of(const Neighbor& link) const {
   const auto reading = link.clock_reading();
   if (!reading || (links_.caught_up() && !reading->is_caught_up)) return std::nullopt;
   const Duration offset = reading->offset() + reading->shift;

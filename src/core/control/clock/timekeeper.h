@@ -4,7 +4,7 @@
 
 #include "boundary/map.h"
 #include "control/clock/clock_vote.h"
-#include "dataplane/link/links.h"
+#include "control/neighbor/neighbors.h"
 
 namespace tallymesh::link {
 
@@ -23,7 +23,7 @@ class Timekeeper {
   using IsMapped = std::function<bool(RouterId neighbor)>;
   using UsualShift = std::function<Shift()>;
 
-  Timekeeper(Clock& clock, Links& links, const wire::Self& self, FindPartitions find_partitions, IsSound is_sound,
+  Timekeeper(Clock& clock, Neighbors& links, const wire::Self& self, FindPartitions find_partitions, IsSound is_sound,
              IsMapped is_mapped, UsualShift usual_shift, OnDisagreement on_disagreement)
       : clock_(clock),
         links_(links),
@@ -46,7 +46,7 @@ class Timekeeper {
   bool is_outvoted() const { return is_in_doubt() && claim_ != Challenge::Claim::kDoubt; }
 
  private:
-  std::optional<ClockVote> vote_of(const Link& link) const;
+  std::optional<ClockVote> vote_of(const Neighbor& link) const;
   std::optional<Challenge> find_challenge();
   bool has_kept_us_waiting(RouterId neighbor, bool is_joined);
   Duration patience(Challenge::Claim claim) const;
@@ -56,7 +56,7 @@ class Timekeeper {
   void close_links_that_disagree();
 
   Clock& clock_;
-  Links& links_;
+  Neighbors& links_;
   const wire::Self& self_;
   FindPartitions find_partitions_;
   IsSound is_sound_;

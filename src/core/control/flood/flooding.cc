@@ -145,7 +145,7 @@ std::optional<Reject> Flooding::accept(RouterId from, std::shared_ptr<const wire
   }
   const std::vector<Edge> before = topology_.node(router).edges;
   const bool is_recertified = topology_.certificate(router) && topology_.node(router).certificate != certificate;
-  link::Link* own = links_.find(router);
+  link::Neighbor* own = links_.find(router);
   const bool was_advertisable = own && may_advertise(*own);
   topology_.install(clock_.now(), std::move(certificate), *says, envelope);
   if (own && !was_advertisable && may_advertise(*own)) readvertise(News::kGood);
@@ -154,8 +154,8 @@ std::optional<Reject> Flooding::accept(RouterId from, std::shared_ptr<const wire
   if (own) {
     if (says->drains_version() != 0 && !is_dead && on_neighbors_drains_)
       on_neighbors_drains_(*topology_.certificate(router), says->drains_version(), envelope);
-    own->on_certified_by_peer(topology_.certificate(router)->capacity_to(self_.id()));
-    own->on_measured_by_peer(capacity_of(topology_, router, self_.id()));
+    own->link().tell(&boundary::Link::on_peers_capacity, topology_.certificate(router)->capacity_to(self_.id()),
+                     capacity_of(topology_, router, self_.id()));
   }
   note_conviction_poll(router, is_dead ? Call() : Call{says->muster(), says->muster_missing()});
   fresh_[router] = from;
@@ -165,8 +165,8 @@ std::optional<Reject> Flooding::accept(RouterId from, std::shared_ptr<const wire
   // If a neighbour that it has just lost is dead, we would find out only by sending it the traffic that has moved.
   for (const Edge& edge : topology_.node(router).edges) {
     if (edge.advertised || topology_.times_of(router, edge.to).changed != clock_.now()) continue;
-    const link::Link* link = links_.find(edge.to);
-    if (link && link->session()) link->session()->demand_answer();
+    const link::Neighbor* link = links_.find(edge.to);
+    if (link && link->has_session()) link->link().tell(&boundary::Link::demand_answer);
   }
   return std::nullopt;
 }
@@ -262,7 +262,7 @@ void Flooding::forget_unknown() {
 
 // What a neighbour said before it restarted has no drain, and would draw traffic that it cannot yet forward. It never
 // takes a link back: by that word a liar could have both ends tell of a failure that earned it no penalty.
-bool Flooding::may_advertise(const link::Link& link) const {
+bool Flooding::may_advertise(const link::Neighbor& link) const {
   if (link.state() != link::State::kUp) return false;
   if (const Edge* out = topology_.edge(self_.id(), link.neighbor()); out && out->advertised) return true;
   const Edge* back = topology_.edge(link.neighbor(), self_.id());
@@ -316,8 +316,9 @@ void Flooding::advertise() {
   says.set_may_have_old_key(may_have_old_key_ && !says.refused().empty());
   if (!is_leaving_) says.set_slowest_ms(slowest_link() / 1ms);
   for (const auto& link : links) {
-    const bool is_reduced = link->state() == link::State::kUp && link->has_circuit_down();
-    const uint64_t figure = is_reduced ? link->capacity_bps() : link->measured_bps();
+    const boundary::LinkReport report = link->report();
+    const bool is_reduced = link->state() == link::State::kUp && report.has_circuit_down;
+    const uint64_t figure = is_reduced ? report.capacity_bps : report.measured_bps;
     if (figure == 0 || says.ByteSizeLong() > limits::kLargestBody * 3 / 4) continue;
     pb::Advertisement::Measured& measured = is_reduced ? *says.add_reduced() : *says.add_measured();
     measured.set_neighbor(number(link->neighbor()));
@@ -342,7 +343,7 @@ void Flooding::poll() {
     chase_certificates();
     forget_unknown();
     watch_delays();
-    if (links_in_doubt_ > 0 && std::ranges::count_if(links_.all(), &link::Link::is_up_in_doubt) < links_in_doubt_)
+    if (links_in_doubt_ > 0 && std::ranges::count_if(links_.all(), &link::Neighbor::is_up_in_doubt) < links_in_doubt_)
       readvertise(News::kGood);
     if (topology_.node(self_.id()).drained && !drained_ && unknown_.empty()) readvertise(News::kGood);
   }
@@ -398,8 +399,8 @@ void Flooding::owe(Peer& peer, RouterId router) {
 }
 
 void Flooding::serve(RouterId neighbor, Peer& peer) {
-  const link::Link* link = links_.find(neighbor);
-  if (!link || !link->session()) {  // the next session's inventory will say what is needed
+  const link::Neighbor* link = links_.find(neighbor);
+  if (!link || !link->has_session()) {  // the next session's inventory will say what is needed
     peer.order.clear();
     peer.asked_for.clear();
     return;

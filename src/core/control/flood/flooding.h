@@ -110,7 +110,7 @@ class Flooding final : link::Offers::Owner {
   void forget_unknown();
   void forget_full_budgets();
   void note_conviction_poll(RouterId router, Call call);
-  bool may_advertise(const link::Link& link) const;
+  bool may_advertise(const link::Neighbor& link) const;
   void advertise();
   void release();
   void owe(Peer& peer, RouterId router);

@@ -30,11 +30,11 @@ void Flooding::chase_certificates() {
   for (auto& [router, offers] : wanted_) {
     Instant last_asked = Instant::never();
     std::erase_if(offers, [&](const Offer& offer) {
-      link::Link* link = links_.find(offer.from);
+      link::Neighbor* link = links_.find(offer.from);
       if (link && offer.asked && *offer.asked < clock_.now() - limits::kDistrustTime) {
         link->close("it passed on an advertisement without its certificate");
       }
-      if (!link || !link->session()) return true;
+      if (!link || !link->has_session()) return true;
       last_asked = std::max(last_asked, offer.asked.value_or(Instant::never()));
       return false;
     });
@@ -94,7 +94,7 @@ void Flooding::redeem(const Offer& offer, std::shared_ptr<const wire::Certificat
     on_advertisement(offer.from, offer.advertisement);
     return;
   }
-  link::Link* link = links_.find(offer.from);
+  link::Neighbor* link = links_.find(offer.from);
   if (accept(offer.from, std::move(certificate), offer.advertisement) == Reject::kBadSignature && link)
     link->on_waste();
 }

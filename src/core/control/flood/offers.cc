@@ -1,5 +1,7 @@
 #include "control/flood/offers.h"
 
+#include "crypto/fast.h"
+
 namespace tallymesh::link {
 namespace {
 
@@ -105,8 +107,8 @@ void Offers::on_item(RouterId from, RouterId author, bool was_news) {
 void Offers::poll() {
   if (!control_queue_.due(clock_.now()) || std::exchange(renewed_, {}).size() == kPouringIn || !may_have_work_) return;
   std::erase_if(peers_, [this](const auto& peer) {
-    const Link* link = links_.find(peer.first);
-    return !link || !link->session();
+    const Neighbor* link = links_.find(peer.first);
+    return !link || !link->has_session();
   });
   std::set<RouterId> asked;
   for (auto& [neighbor, peer] : peers_) take_turn(neighbor, peer, asked);
@@ -117,7 +119,7 @@ void Offers::poll() {
 bool Offers::has_work(const Peer& peer) { return !peer.ripe.empty() || !peer.lacks.empty() || !peer.groups.empty(); }
 
 void Offers::take_turn(RouterId neighbor, Peer& peer, std::set<RouterId>& asked) {
-  const Link& link = *links_.find(neighbor);
+  const Neighbor& link = *links_.find(neighbor);
   if (!peer.groups.empty() && link.has_room()) compare_groups(neighbor, peer);
   if (link.has_room()) offer_groups(neighbor, peer);
   std::vector<RouterId> wanted = link.has_room() ? choose_requests(peer, asked) : std::vector<RouterId>();

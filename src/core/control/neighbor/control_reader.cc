@@ -21,9 +21,9 @@ uint64_t public_key_work() {
 
 // To a router with an old operator.pub, all that a correct neighbour sends as a session begins may look forged, and so
 // may the certificates that it asks for. Its links must stay up, and the budget of work bounds what a liar gains.
-bool may_rest_on_a_later_key(link::Link& link, wire::ControlKind kind, Instant now) {
-  if (kind == pb::Control::kRecord) return link.state() == link::State::kSyncing;
-  if (kind == pb::Control::kOrder) return now < link.session()->opened() + limits::kDistrustTime;
+bool may_rest_on_a_later_key(const link::Neighbor& neighbor, wire::ControlKind kind, Instant now) {
+  if (kind == pb::Control::kRecord) return neighbor.state() == link::State::kSyncing;
+  if (kind == pb::Control::kOrder) return now < neighbor.opened() + limits::kDistrustTime;
   return kind == pb::Control::kCertificate;
 }
 
@@ -49,11 +49,9 @@ void ControlReader::poll() {
   const auto& all = links_.all();
   double work = 0;
   for (size_t visited = 0; visited < all.size() && work < kWorkPerPoll; ++visited) {
-    link::Link& link = *all[next_reader_++ % all.size()];
-    if (link.is_asleep()) continue;
-    while (link.session() && link.session()->stream().has_unread() && work < kWorkPerPoll &&
-           links_.of(link).work().has_room(clock_.now())) {
-      const auto taken = take_next(link);
+    link::Neighbor& neighbor = *all[next_reader_++ % all.size()];
+    while (neighbor.inbox() && work < kWorkPerPoll && neighbor.work().has_room(clock_.now())) {
+      const auto taken = take_next(neighbor);
       if (!taken) break;
       work += *taken;
     }
@@ -61,9 +59,8 @@ void ControlReader::poll() {
 }
 
 // Returns the work that it took, or nothing if more of the message must come first.
-std::optional<double> ControlReader::take_next(link::Link& link) {
-  link::Neighbor& neighbor = links_.of(link);
-  link::Stream& stream = link.session()->stream();
+std::optional<double> ControlReader::take_next(link::Neighbor& neighbor) {
+  link::Inbox& stream = *neighbor.inbox();
   const auto heading = stream.next();
   if (!heading) return std::nullopt;
   const wire::ControlKind kind = wire::kind_of(heading->start);
@@ -72,20 +69,19 @@ std::optional<double> ControlReader::take_next(link::Link& link) {
     stream.skip();
     counters_.count(is_too_large ? Reject::kMalformed : Reject::kUnexpected);
     neighbor.work().spend(kWorkPerMessage);
-    if (is_too_large || is_its_own_doing(kind)) on_waste(link);
+    if (is_too_large || is_its_own_doing(kind)) on_waste(neighbor);
     return kWorkPerMessage;
   }
   const auto bytes = stream.read();
   if (!bytes) return std::nullopt;
   neighbor.awaited().on_read(kind);
-  return read(link, *bytes);
+  return read(neighbor, *bytes);
 }
 
 // Returns the work that it took.
-double ControlReader::read(link::Link& link, Bytes bytes) {
-  link::Neighbor& neighbor = links_.of(link);
+double ControlReader::read(link::Neighbor& neighbor, Bytes bytes) {
   const uint64_t before = public_key_work();
-  const bool may_be_true = may_rest_on_a_later_key(link, wire::kind_of(bytes), clock_.now());
+  const bool may_be_true = may_rest_on_a_later_key(neighbor, wire::kind_of(bytes), clock_.now());
   alignas(8) std::array<char, 2048> memory;  // a fresh block of the heap would miss the cache
   google::protobuf::Arena arena(memory.data(), memory.size());
   pb::Control& message = *google::protobuf::Arena::CreateMessage<pb::Control>(&arena);
@@ -101,7 +97,7 @@ double ControlReader::read(link::Link& link, Bytes bytes) {
       neighbor.shown_by_it().note(message.record());
       largest = std::max(largest, message.ByteSizeLong());
     }
-    handled = dispatch_(link.neighbor(), message);
+    handled = dispatch_(neighbor.neighbor(), message);
   }
   const auto signatures = static_cast<double>(public_key_work() - before);
   if (message.has_record()) largest = std::max(largest, message.ByteSizeLong());
@@ -110,13 +106,13 @@ double ControlReader::read(link::Link& link, Bytes bytes) {
       kWorkPerMessage + (message.has_record() ? kWorkPerRecord + kRecordByteWeight * parsing : parsing);
   neighbor.work().spend(handling + (handled.asker_pays ? 0 : signatures));
   const bool is_its_fault = is_a_fault(handled.rejection, may_be_true) && is_its_own_doing(message.kind_case());
-  if (is_its_fault || is_advertisement_of(link.neighbor(), message)) on_waste(link);
+  if (is_its_fault || is_advertisement_of(neighbor.neighbor(), message)) on_waste(neighbor);
   return handling + signatures;
 }
 
-void ControlReader::on_waste(link::Link& link) {
-  link.on_waste();
-  if (link.is_shut()) on_flooder_(link.neighbor());
+void ControlReader::on_waste(link::Neighbor& neighbor) {
+  neighbor.on_waste();
+  if (neighbor.is_shut()) on_flooder_(neighbor.neighbor());
 }
 
 }  // namespace tallymesh

@@ -27,9 +27,9 @@ class ControlReader {
   void poll();
 
  private:
-  std::optional<double> take_next(link::Link& link);
-  double read(link::Link& link, Bytes bytes);
-  void on_waste(link::Link& link);
+  std::optional<double> take_next(link::Neighbor& neighbor);
+  double read(link::Neighbor& neighbor, Bytes bytes);
+  void on_waste(link::Neighbor& neighbor);
 
   link::Neighbors& links_;
   const Clock& clock_;

@@ -3,8 +3,8 @@
 namespace tallymesh {
 
 bool Features::is_shared_with(RouterId neighbor, const wire::Feature& feature) const {
-  const link::Link* link = links_.find(neighbor);
-  return link && link->session() && wire::has(link->peer_features(), feature.number);
+  const link::Neighbor* link = links_.find(neighbor);
+  return link && link->has_session() && wire::has(link->peer_features(), feature.number);
 }
 
 bool Features::is_shared_by(std::span<const RouterId> routers, const wire::Feature& feature) const {

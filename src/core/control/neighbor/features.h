@@ -3,15 +3,15 @@
 #pragma once
 
 #include "control/ledger/excluded_set.h"
+#include "control/neighbor/neighbors.h"
 #include "control/routing/topology.h"
-#include "dataplane/link/links.h"
 #include "wire/status.pb.h"
 
 namespace tallymesh {
 
 class Features {
  public:
-  Features(std::span<const wire::Feature> own, const link::Links& links, const routing::Topology& topology,
+  Features(std::span<const wire::Feature> own, const link::Neighbors& links, const routing::Topology& topology,
            const verdict::ExcludedSet& excluded)
       : own_(own), links_(links), topology_(topology), excluded_(excluded) {}
 
@@ -29,7 +29,7 @@ class Features {
   std::vector<wire::FeatureSet> of_all_routers() const;
 
   std::span<const wire::Feature> own_;
-  const link::Links& links_;
+  const link::Neighbors& links_;
   const routing::Topology& topology_;
   const verdict::ExcludedSet& excluded_;
 };

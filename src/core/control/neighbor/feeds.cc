@@ -57,7 +57,7 @@ void Feeds::poll() {
   if (!choices_.due(context_.clock.now())) return;
   const uint64_t worst_rank = worst_feeder(State::kSyncing);
   for (const auto& link : links_.all()) {
-    if (link->session()) choose(link->neighbor(), worst_rank);
+    if (link->has_session()) choose(link->neighbor(), worst_rank);
   }
 }
 

@@ -9,7 +9,8 @@
 #include <set>
 
 #include "base/router_set.h"
-#include "dataplane/link/link.h"
+#include "boundary/events.h"
+#include "control/neighbor/context.h"
 
 namespace tallymesh::link {
 
@@ -17,7 +18,7 @@ class Neighbors;
 
 class Feeds {
  public:
-  Feeds(Context& context, Neighbors& links) : context_(context), links_(links) {}
+  Feeds(NeighborContext& context, Neighbors& links) : context_(context), links_(links) {}
 
   // Before a session's inventory is sent.
   void open(RouterId neighbor);
@@ -36,7 +37,7 @@ class Feeds {
   uint64_t worst_feeder(State at_least) const;
   void choose(RouterId neighbor, uint64_t worst_rank);
 
-  Context& context_;
+  NeighborContext& context_;
   Neighbors& links_;
   RouterSet not_feeders_;
   RouterSet not_fed_;

@@ -1,5 +1,9 @@
 #include "control/neighbor/handshake.h"
 
+#include "crypto/fast.h"
+#include "wire/datagram.h"
+#include "wire/signed.h"
+
 namespace tallymesh::link {
 namespace {
 
@@ -30,9 +34,10 @@ std::string_view describe(Obstacle obstacle) {
   return {};
 }
 
-Handshake::Handshake(Context& context, RouterId neighbor)
+Handshake::Handshake(NeighborContext& context, RouterId neighbor, Transmit transmit)
     : context_(context),
       neighbor_(neighbor),
+      transmit_(std::move(transmit)),
       identity_(context.self.certificate.message().identity()),
       cookie_(context.random() | 1) {}
 
@@ -42,7 +47,7 @@ void Handshake::poll() {
   // A burst of loss takes a number of datagrams, however far apart they are, so sparse greetings would draw it out.
   // But a neighbour that stalls must read and answer every one.
   const Duration longest = std::max(peer_ ? 2 * limits::kGreetingPause : 10 * limits::kGreetingPause,
-                                    std::min(context_.overload.longest_stall(neighbor_) / 2, limits::kLagMemory));
+                                    std::min(context_.overload->longest_stall(neighbor_) / 2, limits::kLagMemory));
   pause_ = std::clamp(pause_ * 3 / 2, limits::kGreetingPause, longest);
   next_greeting_ = now + pause_;
   greet({cookie_, 0});
@@ -83,7 +88,8 @@ std::optional<SessionKeys> Handshake::on_greeting(Bytes datagram) {
   heard_ = context_.clock.now();
   if (crypto::same(greeting_tag(peer_->shared, covered), datagram.last(wire::kGreetingTagSize))) {
     // Else the link would come up, and lose every full datagram.
-    if (greeting.sends() <= context_.largest_datagram && context_.datagram_bytes <= greeting.accepts())
+    if (greeting.sends() <= context_.settings.largest_datagram &&
+        context_.settings.datagram_bytes <= greeting.accepts())
       return answer(*peer_, greeting);
     refuse(Reject::kUnexpected, Obstacle::kOtherSize);
     return std::nullopt;
@@ -178,8 +184,8 @@ void Handshake::greet(Cookies cookies, Bytes noise) {
   if (peer_) {
     greeting.set_cookie(cookies.mine);
     greeting.set_echo(cookies.theirs);
-    greeting.set_sends(context_.datagram_bytes);
-    greeting.set_accepts(context_.largest_datagram);
+    greeting.set_sends(context_.settings.datagram_bytes);
+    greeting.set_accepts(context_.settings.largest_datagram);
     greeting.set_features(context_.self.features);
     greeting.set_noise(std::string(as_text(noise)));
   }
@@ -188,12 +194,7 @@ void Handshake::greet(Cookies cookies, Bytes noise) {
   put(datagram, context_.self.id());
   append(datagram, as_bytes(greeting.SerializeAsString()));
   append(datagram, peer_ ? greeting_tag(peer_->shared, datagram) : Buffer(wire::kGreetingTagSize));
-  const size_t circuits = context_.self.certificate.circuits_to(neighbor_).size();
-  for (wire::Lane lane; lane.circuit < std::max<size_t>(circuits, 1); ++lane.circuit) {
-    context_.counters.bytes.control += datagram.size();
-    context_.counters.control.greetings.add(datagram.size());
-    context_.listener.transmit_by(neighbor_, lane, datagram);
-  }
+  transmit_(datagram);
 }
 
 }  // namespace tallymesh::link

@@ -5,8 +5,8 @@
 // A replay can draw a cheap answer, but no key exchange, and it never disturbs a session.
 #pragma once
 
+#include "control/neighbor/context.h"
 #include "crypto/noise.h"
-#include "dataplane/link/context.h"
 
 namespace tallymesh::link {
 
@@ -16,7 +16,9 @@ std::string_view describe(Obstacle obstacle);
 
 class Handshake {
  public:
-  Handshake(Context& context, RouterId neighbor);
+  using Transmit = std::function<void(const Buffer& datagram)>;
+
+  Handshake(NeighborContext& context, RouterId neighbor, Transmit transmit);
 
   void poll();
   // Returns keys if the greeting completes a handshake.
@@ -27,8 +29,8 @@ class Handshake {
   bool knows_peer() const { return peer_.has_value(); }
   bool has_expired() const { return last_ && context_.clock.now() - last_->completed > limits::kKeyLifetime; }
   Obstacle obstacle() const;
-  // The end of what is worth fetching ahead for a poll.
-  const void* polled_end() const { return &identity_; }
+  // Until then a poll does nothing, while the session lasts.
+  Instant renewal_due() const { return last_ ? last_->completed + limits::kRekeyAfter : Instant{}; }
 
  private:
   struct Peer {
@@ -68,12 +70,12 @@ class Handshake {
   void begin_afresh();
   void greet(Cookies cookies, Bytes noise = {});
 
-  Context& context_;
+  NeighborContext& context_;
   RouterId neighbor_;
+  Transmit transmit_;
   Instant next_greeting_{};
   std::optional<Completed> last_;  // while its session is open
 
-  // A poll needs none of these while there is a session.
   pb::Signed identity_;
   std::optional<Peer> peer_;
   uint64_t cookie_;  // for the next handshake

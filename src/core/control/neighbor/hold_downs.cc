@@ -4,19 +4,21 @@
 
 namespace tallymesh {
 
-void review_hold_downs(RouterId self, link::Links& links, const routing::Topology& topology,
+void review_hold_downs(RouterId self, link::Neighbors& links, const routing::Topology& topology,
                        const verdict::ExcludedSet& excluded, crypto::Random& random) {
   const auto is_barred = [&](RouterId a, RouterId b) {
     return excluded.worst_in(std::array{a, b}) >= verdict::Verdict::kAccused;
   };
   std::vector<RouterId> routers{self};
   for (const auto& link : links.all()) {
-    if (link->is_held_long() && !excluded.is_convicted(link->neighbor())) routers.push_back(link->neighbor());
+    if (link->state() == link::State::kHeld && link->report().is_held_long && !excluded.is_convicted(link->neighbor()))
+      routers.push_back(link->neighbor());
   }
   if (routers.size() > 1) {
     const auto partitions = partitions_of(topology, routers, is_barred);
     for (size_t i = 1; i < routers.size(); ++i) {
-      if (partitions[i].lowest != partitions[0].lowest) links.find(routers[i])->end_hold_down();
+      if (partitions[i].lowest != partitions[0].lowest)
+        links.find(routers[i])->link().tell(&boundary::Link::end_hold_down);
     }
   }
   for (const auto& link : links.all()) {

@@ -3,13 +3,13 @@
 #pragma once
 
 #include "control/ledger/excluded_set.h"
+#include "control/neighbor/neighbors.h"
 #include "control/routing/topology.h"
-#include "dataplane/link/links.h"
 
 namespace tallymesh {
 
 // Ends the hold-down of each link that is the only way, and closes a doubtful one that no longer is.
-void review_hold_downs(RouterId self, link::Links& links, const routing::Topology& topology,
+void review_hold_downs(RouterId self, link::Neighbors& links, const routing::Topology& topology,
                        const verdict::ExcludedSet& excluded, crypto::Random& random);
 
 }  // namespace tallymesh

@@ -4,40 +4,68 @@
 
 namespace tallymesh::link {
 
-void Neighbors::follow_certificate() {
-  match_certificate();
-  std::erase_if(neighbors_, [this](const auto& one) { return !find(one.first); });
-  in_order_.clear();
-  for (const auto& link : all())
-    in_order_.push_back(&neighbors_.try_emplace(link->neighbor(), context(), shared_, *link).first->second);
+Neighbors::Neighbors(NeighborContext context, boundary::Remote<boundary::Links> links)
+    : context_(std::move(context)),
+      links_(links),
+      overload_(links.is_apart() ? std::make_unique<Overload>(context_.clock) : nullptr) {
+  context_.settings = links_->settings();
+  context_.overload = overload_ ? overload_.get() : &links_->overload();
+  follow_certificate();
 }
 
-void Neighbors::prefetch() const {
-  prefetch_sessions();
-  for (size_t at = 0; at < all().size(); ++at) {
-    if (!all()[at]->is_asleep()) in_order_[at]->prefetch();
+void Neighbors::follow_certificate() {
+  const auto& certified = context_.self.certificate.links;
+  for (const auto& one : all_) {
+    if (std::ranges::count(certified, one->neighbor(), &wire::Certificate::Link::neighbor) == 0)
+      one->close("it is no longer certified");
+  }
+  const auto links = links_.hold();
+  links->match_certificate();
+  std::vector<std::unique_ptr<Neighbor>> old = std::exchange(all_, {});
+  places_.clear();
+  for (const auto& terms : certified) {
+    const RouterId id = terms.neighbor;
+    const auto kept = std::ranges::find_if(old, [&](const auto& one) { return one && one->neighbor() == id; });
+    places_.resize(std::max<size_t>(places_.size(), number(id) + 1), UINT16_MAX);
+    places_[number(id)] = static_cast<uint16_t>(all_.size());
+    all_.push_back(kept != old.end() ? std::move(*kept)
+                                     : std::make_unique<Neighbor>(context_, id, links_.beside(links->link_to(id))));
   }
 }
 
-// An idle link's Neighbor stays out of the cache.
-void Neighbors::poll() {
-  for (size_t at = 0; at < all().size(); ++at) all()[at]->is_asleep() ? all()[at]->poll() : in_order_[at]->poll();
+void Neighbors::set_caught_up() {
+  is_caught_up_ = true;
+  links_.tell(&boundary::Links::set_caught_up);
+}
+
+void Neighbors::prefetch() const {
+  for (const auto& one : all_) one->prefetch();
+}
+
+void Neighbors::take_reports() {
+  const auto links = links_.hold();
+  *overload_ = links->overload();
+  for (const auto& one : all_) one->take_report();
+}
+
+void Neighbors::tend_handshakes() {
+  for (const auto& one : all_) one->tend_handshake();
 }
 
 bool Neighbors::send(RouterId to, const pb::Control& message, const Route& segment) {
   using By = boundary::Send::By;
-  const Link* link = find(to);
-  if (!link || !link->session()) return false;
+  Neighbor* neighbor = find(to);
+  if (!neighbor || !neighbor->has_session()) return false;
   std::optional<pb::Control> filtered;
   if (filter_ && !filter_(to, filtered.emplace(message))) return true;
   const pb::Control& outgoing = filtered ? *filtered : message;
-  if (message.has_record() && outgoing.has_record()) return send_record(of(*link), outgoing);
-  const bool is_packed = outgoing.has_exchange() && context().self.certificate.sends_short_forms();
+  if (message.has_record() && outgoing.has_record()) return send_record(*neighbor, outgoing);
+  const bool is_packed = outgoing.has_exchange() && context_.self.certificate.sends_short_forms();
   if (is_packed) wire::pack(*packed_.mutable_exchange() = outgoing.exchange());
   (is_packed ? packed_ : outgoing).SerializeToString(&scratch_);
   const bool is_asked = message.has_trace() || message.has_testimony() || message.has_canvass();
   const By unless_summary = is_asked ? By::kTraces : By::kStream;
-  return of(*link).send_message(as_bytes(scratch_), message.has_exchange() ? By::kSummaries : unless_summary, segment);
+  return neighbor->send_message(as_bytes(scratch_), message.has_exchange() ? By::kSummaries : unless_summary, segment);
 }
 
 bool Neighbors::send_record(Neighbor& neighbor, const pb::Control& message) {
@@ -50,30 +78,46 @@ bool Neighbors::send_record(Neighbor& neighbor, const pb::Control& message) {
   return true;
 }
 
-void Neighbors::measure_load() {
-  context().overload.on_poll(context().counters.packets_offered, shares_core());
-  if (!context().overload.is_witness() || !shortages_.due(context().clock.now())) return;
+std::optional<Instant> Neighbors::summary_waits_since(RouterId neighbor, const Route& segment) const {
+  const Neighbor* one = find(neighbor);
+  return one ? one->link()->summary_waits_since(segment) : std::nullopt;
+}
+
+void Neighbors::tell_of_shortage() {
+  if (!overload().is_witness() || !shortages_.due(context_.clock.now())) return;
   pb::Control message;
   message.set_shortage(true);
-  for (const auto& link : all()) send(link->neighbor(), message);
+  for (const auto& one : all_) send(one->neighbor(), message);
 }
 
 void Neighbors::ask_to_slow_down(uint64_t bps) {
-  slowdowns_.add(context().clock.now(), bps);
+  slowdowns_.add(context_.clock.now(), bps);
   pb::Control message;
   message.set_slow_down(bps);
-  for (const auto& link : all()) {
-    send(link->neighbor(), message);
-    link->expect_at_most(bps);
+  for (const auto& one : all_) {
+    send(one->neighbor(), message);
+    one->link().tell(&boundary::Link::expect_at_most, bps);
   }
 }
 
 void Neighbors::tell_of_discarding(RouterId neighbor) {
   pb::Control message;
   message.set_discarding(true);
-  if (send(neighbor, message)) find(neighbor)->on_discarding();
+  if (send(neighbor, message)) find(neighbor)->link().tell(&boundary::Link::on_discarding);
 }
 
-size_t Neighbors::count_answered() const { return std::ranges::count_if(in_order_, &Neighbor::has_answered); }
+void Neighbors::on_slow_down(RouterId neighbor, uint64_t bps) const {
+  if (const Neighbor* one = find(neighbor)) one->link().tell(&boundary::Link::slow_down, bps);
+}
+
+void Neighbors::on_discarded_by(RouterId neighbor) const {
+  if (const Neighbor* one = find(neighbor)) one->link().tell(&boundary::Link::on_discarded);
+}
+
+size_t Neighbors::count_at_least(State state) const {
+  return std::ranges::count_if(all_, [&](const auto& one) { return one->state() >= state; });
+}
+
+size_t Neighbors::count_answered() const { return std::ranges::count_if(all_, &Neighbor::has_answered); }
 
 }  // namespace tallymesh::link

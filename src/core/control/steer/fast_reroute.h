@@ -77,7 +77,7 @@ class FastReroute {
   Counters& counters_;
   routing::RouteTable& table_;
   const steer::Suspects& suspects_;
-  const link::Links& links_;
+  const link::Neighbors& links_;
   const count::SentRuns& tallies_;
   RecentPackets& recent_;
   Handover handover_;

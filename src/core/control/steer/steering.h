@@ -77,7 +77,7 @@ class Steering final : public count::Observer, public audit::Investigation::List
   void set_observe_only(bool observe_only);
 
   // Returns the routes to probe. The report on a probe is the answer. CPU is scarce if this router or those around it
-  // have lately been short of it. Amid stalls is as in link/overload.h.
+  // have lately been short of it. Amid stalls is as in boundary/overload.h.
   std::vector<Route> poll(bool is_lagging = false, bool is_cpu_scarce = false, bool is_amid_stalls = false);
 
   // For the operator: visit(egress, buckets).

@@ -8,8 +8,8 @@ Supervisor::Supervisor(Forwarder& forwarder, audit::Auditor& auditor, steer::Ste
       auditor_(auditor),
       steering_(steering),
       egresses_(std::move(egresses)),
-      reroute_(context_, table, steering, auditor.ingress, forwarder.filter(), forwarder.recent(), forwarder.mtu(),
-               std::bind_front(&Forwarder::resend, &forwarder)) {}
+      reroute_(context_, table, steering, forwarder.tallies().ingress, forwarder.filter(), forwarder.recent(),
+               forwarder.mtu(), std::bind_front(&Forwarder::resend, &forwarder)) {}
 
 std::optional<RouterId> Supervisor::egress_of(const wire::IpHeader& header, const wire::NextHops& next_hops) {
   const auto egress = egresses_.of(header, next_hops);

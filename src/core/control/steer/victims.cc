@@ -1,7 +1,7 @@
 // The part of Steering that finds the victims of a dropper which pleads congestion, and puts that router in doubt.
 #include "base/search.h"
+#include "boundary/guarantees.h"
 #include "control/steer/steering.h"
-#include "dataplane/count/guaranteed_rates.h"
 
 namespace tallymesh::steer {
 

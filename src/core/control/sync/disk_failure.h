@@ -10,7 +10,7 @@ namespace tallymesh {
 
 class DiskFailure {
  public:
-  DiskFailure(const Clock& clock, link::Links& links, verdict::Ledger& ledger, routing::Flooding& flooding,
+  DiskFailure(const Clock& clock, link::Neighbors& links, verdict::Ledger& ledger, routing::Flooding& flooding,
               Readiness& readiness, EventWriter& event_writer)
       : clock_(clock),
         links_(links),
@@ -64,7 +64,7 @@ class DiskFailure {
   }
 
   const Clock& clock_;
-  link::Links& links_;
+  link::Neighbors& links_;
   verdict::Ledger& ledger_;
   routing::Flooding& flooding_;
   Readiness& readiness_;

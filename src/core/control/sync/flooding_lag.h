@@ -9,7 +9,7 @@
 #include <span>
 #include <utility>
 
-#include "dataplane/link/overload.h"
+#include "boundary/overload.h"
 
 namespace tallymesh {
 

@@ -19,7 +19,7 @@ namespace tallymesh {
 
 class History {
  public:
-  History(const wire::Self& self, const Clock& clock, const link::Links& links, verdict::Ledger& ledger,
+  History(const wire::Self& self, const Clock& clock, const link::Neighbors& links, verdict::Ledger& ledger,
           verdict::LedgerSync& ledger_sync, routing::Flooding& flooding, const routing::Topology& topology,
           EventWriter& event_writer)
       : self_(self),
@@ -90,7 +90,7 @@ class History {
 
   const wire::Self& self_;
   const Clock& clock_;
-  const link::Links& links_;
+  const link::Neighbors& links_;
   verdict::Ledger& ledger_;
   verdict::LedgerSync& ledger_sync_;
   const routing::Topology& topology_;

@@ -161,8 +161,8 @@ Rejection LedgerSync::on_record_request(RouterId from, const std::string& key) {
 // A neighbour's declarations come directly, except when it returns. What waited in our socket during a pause is late by
 // our own fault.
 bool LedgerSync::can_judge(RouterId author) const {
-  const link::Link* link = links_.find(author);
-  return link && link->session() && clock_.now() >= link->session()->opened() + limits::kDelta * 1s &&
+  const link::Neighbor* link = links_.find(author);
+  return link && link->has_session() && clock_.now() >= link->opened() + limits::kDelta * 1s &&
          clock_.now() >= judges_from_ && !links_.overload().has(link::kPaused);
 }
 
@@ -213,7 +213,7 @@ void LedgerSync::announce(const Record& record, RouterId except, bool is_new_bla
   if (backlog.held.empty()) backlog.since = clock_.now();
   const bool may_go = take_relay(record, except, backlog) || is_new_blame;
   may_go ? owe_to_all(record, holders) : void(backlog.held.insert(record.key));
-  if (link::Link* link = links_.find(except); link && !may_go && except == record.author()) link->on_waste();
+  if (link::Neighbor* link = links_.find(except); link && !may_go && except == record.author()) link->on_waste();
   if (record.kind == Record::Kind::kPardon) offer_blame_again();
 }
 
@@ -296,7 +296,7 @@ void LedgerSync::poll() {
   }
   if (!std::exchange(any_owed_, false)) return;
   std::erase_if(peers_,
-                [&](const auto& peer) { return !links_.find(peer.first) || !links_.find(peer.first)->session(); });
+                [&](const auto& peer) { return !links_.find(peer.first) || !links_.find(peer.first)->has_session(); });
   for (auto& [neighbor, peer] : peers_) serve(*links_.find(neighbor), peer);
   abridged_.clear();
 }
@@ -345,7 +345,7 @@ void LedgerSync::tell_standing(RouterId neighbor, Peer& peer) {
   peer.owes_end_mark = any_owed_ = true;
 }
 
-void LedgerSync::serve(link::Link& link, Peer& peer) {
+void LedgerSync::serve(link::Neighbor& link, Peer& peer) {
   if (peer.owes_spent) tell_spent(link.neighbor(), peer);
   // Pardons first, or dead keys would count as witnesses, and void verdicts keep sound ones out. Only the inventory
   // shows which pardons are owed.

@@ -123,7 +123,7 @@ class LedgerSync {
   void offer_again_if_early(const Record& record);
   void tell_standing(RouterId neighbor, Peer& peer);
   void tell_spent(RouterId neighbor, Peer& peer);
-  void serve(link::Link& link, Peer& peer);
+  void serve(link::Neighbor& link, Peer& peer);
 
   Ledger& ledger_;
   link::Neighbors& links_;

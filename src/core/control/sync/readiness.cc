@@ -183,7 +183,7 @@ bool Readiness::may_flooding_be_behind() {
   std::vector<FloodingLag::SlowNeighbor> slow;
   if (links_.overload().has(link::kStorm)) {  // each link costs time to ask
     for (const auto& link : links_.all()) {
-      if (link->slowness() > limits::kNoticeablePause) slow.push_back({link->neighbor(), link->session() != nullptr});
+      if (link->link()->slowness() > limits::kNoticeablePause) slow.push_back({link->neighbor(), link->has_session()});
     }
   }
   return flooding_lag_.poll(clock_.now(), links_.overload().state(), slow);

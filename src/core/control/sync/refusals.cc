@@ -69,14 +69,14 @@ void Refusals::overrule() {
 
 bool Refusals::has_voucher() const {
   return std::ranges::any_of(links_.all(), [&](const auto& link) {
-    return link->session() && ledger_sync_.standing_of(link->neighbor()) == pb::Control::VOUCHES &&
+    return link->has_session() && ledger_sync_.standing_of(link->neighbor()) == pb::Control::VOUCHES &&
            !senders_.contains(link->neighbor());
   });
 }
 
 void Refusals::poll(bool was_absent, bool has_heard_all) {
   if (!is_in_doubt_ && !has_note_ && senders_.empty() && overruled_.empty() && topology_.refused().empty()) return;
-  const auto is_gone = [&](RouterId sender) { return !links_.find(sender) || !links_.find(sender)->session(); };
+  const auto is_gone = [&](RouterId sender) { return !links_.find(sender) || !links_.find(sender)->has_session(); };
   if (std::erase_if(senders_, is_gone) > 0 || may_have_old_key() != has_said_so_) advertise();
   if (surveyed_ != topology_.revision() && surveys_.due(clock_.now())) survey();
   set_in_doubt(weigh(was_absent, has_heard_all));

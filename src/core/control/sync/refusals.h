@@ -18,7 +18,7 @@ namespace tallymesh {
 
 class Refusals {
  public:
-  Refusals(const wire::Self& self, const Clock& clock, const link::Links& links, verdict::Ledger& ledger,
+  Refusals(const wire::Self& self, const Clock& clock, const link::Neighbors& links, verdict::Ledger& ledger,
            const verdict::LedgerSync& ledger_sync, routing::Flooding& flooding, const routing::Topology& topology)
       : self_(self),
         clock_(clock),
@@ -60,7 +60,7 @@ class Refusals {
 
   const wire::Self& self_;
   const Clock& clock_;
-  const link::Links& links_;
+  const link::Neighbors& links_;
   verdict::Ledger& ledger_;
   const verdict::LedgerSync& ledger_sync_;
   routing::Flooding& flooding_;

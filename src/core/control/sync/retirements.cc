@@ -17,8 +17,8 @@ void Retirements::on_message(const pb::Signed& retirement) {
 
 void Retirements::poll() {
   std::erase_if(owed_, [&](RouterId neighbor) {
-    const link::Link* link = links_.find(neighbor);
-    return !link || !link->session() || tell(neighbor);
+    const link::Neighbor* link = links_.find(neighbor);
+    return !link || !link->has_session() || tell(neighbor);
   });
 }
 

@@ -123,8 +123,8 @@ void SpentSync::show_proof() {
   pb::Control message;
   *message.mutable_proof() = proof_message();
   std::erase_if(owed_, [&](RouterId neighbor) {
-    const link::Link* link = links_.find(neighbor);
-    return !link || !link->session() || links_.send(neighbor, message);
+    const link::Neighbor* link = links_.find(neighbor);
+    return !link || !link->has_session() || links_.send(neighbor, message);
   });
 }
 

@@ -40,7 +40,7 @@ void SyncBarrier::poll(bool is_level) {
 void SyncBarrier::answer() {
   for (const auto& link : links_.all()) {
     std::optional<uint32_t>& question = peers_[link->neighbor()].question;
-    if (!question || !link->session()) continue;
+    if (!question || !link->has_session()) continue;
     pb::Control message;
     message.set_roll_answer(*question);
     const bool is_level = link->state() >= link::State::kHeld && !sync_.owes(link->neighbor());

@@ -7,8 +7,8 @@
 #pragma once
 
 #include "base/prefetch.h"
+#include "boundary/segment.h"
 #include "crypto/fast.h"
-#include "dataplane/count/segment.h"
 #include "wire/packet.h"
 
 namespace tallymesh::count {

@@ -14,18 +14,6 @@ bool has_fixed_capacity(const routing::Map& topology, RouterId from, RouterId to
 
 }  // namespace
 
-// Reports and summaries go first, and may fill a thin link.
-double guarantee_of(const routing::Map& topology, std::span<const RouterId> segment, uint64_t limit_bps) {
-  const uint64_t capacity_bps = routing::capacity_of(topology, segment.end()[-2], segment.back());
-  if (capacity_bps == 0) return INFINITY;
-  const double link = static_cast<double>(wire::lower_capacity(capacity_bps, limit_bps)) / 8;
-  double guarantee = link / 2 - limits::urgent_bytes_per_second(link);
-  for (const RouterId inner : segment.subspan(1, segment.size() - 2)) {
-    guarantee /= static_cast<double>(std::max<size_t>(topology.node(inner).edges.size(), 2) - 1);
-  }
-  return std::max(guarantee, 0.0);
-}
-
 bool GuaranteedRates::add(const wire::Packet& packet, size_t position) {
   const Route route = packet.header.route.copy();
   const auto here = route.begin() + position;
@@ -44,7 +32,7 @@ bool GuaranteedRates::add(const wire::Packet& packet, size_t position) {
 }
 
 uint64_t GuaranteedRates::input_limit_of(RouterId router) const {
-  return input_limits_ && !input_limits_->empty() && input_limits_->contains(router) ? input_limits_->at(router) : 0;
+  return !input_limits_.empty() && input_limits_.contains(router) ? input_limits_.at(router) : 0;
 }
 
 uint32_t GuaranteedRates::max_adjacent_of(RouterId router) {

@@ -6,23 +6,19 @@
 
 #include "base/clock.h"
 #include "base/hash_map.h"
-#include "boundary/map.h"
+#include "boundary/guarantees.h"
 #include "wire/packet.h"
 
 namespace tallymesh::count {
-
-// In bit/s, for each link to a router that has admitted to a full processor.
-using InputLimits = HashMap<RouterId, uint64_t>;
-
-// In bytes a second, of the segment's last link. Infinite if that never congests.
-double guarantee_of(const routing::Map& topology, std::span<const RouterId> segment, uint64_t limit_bps = 0);
 
 class GuaranteedRates {
  public:
   GuaranteedRates(const Clock& clock, const routing::Map& topology, const wire::Certificate& own)
       : clock_(clock), topology_(topology), own_(own) {}
 
-  void follow(const InputLimits& limits) { input_limits_ = &limits; }
+  void set_input_limit(RouterId router, uint64_t bps) {
+    bps == 0 ? void(input_limits_.erase(router)) : void(input_limits_[router] = bps);
+  }
   // Meters a protected packet that is about to be queued, for the segments that begin here and those whose last link
   // does. Returns whether this router must not drop it.
   bool add(const wire::Packet& packet, size_t position);
@@ -52,7 +48,7 @@ class GuaranteedRates {
   const Clock& clock_;
   const routing::Map& topology_;
   const wire::Certificate& own_;
-  const InputLimits* input_limits_ = nullptr;
+  InputLimits input_limits_;
   HashMap<Key, Meter> meters_;
   HashMap<RouterId, uint8_t> max_adjacent_;  // as in the map, which is never in a cache
   uint64_t certificates_ = 0;                // seen by then

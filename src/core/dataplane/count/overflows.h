@@ -7,9 +7,6 @@ namespace tallymesh::count {
 
 class Overflows {
  public:
-  // What was forgotten in a restart may have been any number.
-  static constexpr uint32_t kAnyNumber = UINT32_MAX;
-
   Overflows(const Context& context, const SegmentCounters& segment_counters)
       : context_(context), segment_counters_(segment_counters) {}
 
@@ -17,9 +14,6 @@ class Overflows {
   void add(const wire::RouteHeader& header, size_t position, const wire::FrameMetadata& metadata = {});
   // `segment` is in the packets' direction. For a span that is not exact, this is the most that it may have been.
   Packets of(const Route& segment, Span span) const;
-  bool is_exact(Span span) const {
-    return span.first >= std::max(segment_counters_.counted_from(), segment_counters_.oldest());
-  }
   // Of all segments, for as far back as any is asked about.
   uint64_t total() const;
 

@@ -10,6 +10,7 @@
 #include "base/clock.h"
 #include "base/hash_map.h"
 #include "base/ranges.h"
+#include "boundary/lookup.h"
 #include "crypto/private_hash.h"
 #include "wire/messages.pb.h"
 #include "wire/packet.h"
@@ -18,20 +19,8 @@ namespace tallymesh::count {
 
 class PacketLog {
  public:
-  // The first four are those of pb::Statement::Reason.
-  enum class Fate : uint8_t { kOverflow, kUnroutable, kExpired, kRefused, kUnsure };
-
-  struct Account {
-    bool blind = false;  // the counts prove nothing about the link that the packets came by
-    // Nor about the next one, and all are 0. No neighbour can cause this, or it could make us look forgetful to
-    // another.
-    bool is_void = false;
-    uint32_t took = 0;
-    std::array<uint32_t, 5> fates{};
-    uint32_t age_ms = 0;  // as in pb::Statement
-
-    uint32_t others() const { return took - std::reduce(fates.begin(), fates.end()); }
-  };
+  using Account = Logged;
+  using Fate = Logged::Fate;
 
   struct Prints {
     uint64_t header;

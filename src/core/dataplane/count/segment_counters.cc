@@ -4,7 +4,7 @@
 
 #include "base/invariant.h"
 #include "boundary/map.h"
-#include "dataplane/count/sample.h"
+#include "boundary/sample.h"
 
 namespace tallymesh::count {
 namespace {
@@ -455,11 +455,6 @@ std::vector<const Segment*> SegmentCounters::posted_segments() const {
   std::vector<const Segment*> all;
   for (const auto& [key, segment] : segments_) all.push_back(segment.get());
   return all;
-}
-
-Interval SegmentCounters::counted_from() const {
-  const Interval memory = limits::kLongProbation / limits::kSummaryInterval;
-  return std::max(booted_, closed_ - std::min(closed_, memory));
 }
 
 void SegmentCounters::clear() {

@@ -15,6 +15,7 @@
 
 #include <map>
 
+#include "boundary/counts.h"
 #include "dataplane/count/context.h"
 #include "dataplane/count/counter_cache.h"
 #include "dataplane/count/dates.h"
@@ -22,7 +23,7 @@
 
 namespace tallymesh::count {
 
-class SegmentCounters {
+class SegmentCounters final : public Segments {
  public:
   struct Room {
     size_t segments = limits::kMostSegments;
@@ -67,32 +68,18 @@ class SegmentCounters {
       sent_.cached_counters.expect_at(places.sent[at]);
     }
   }
-  // Brings all segments and their entries up to date.
-  void post();
 
-  // No date of an earlier interval will ever leave here. Only grows, even if the clock is slewed back.
-  Interval closed() const { return closed_; }
-  // Entries from this one on are never forgotten. Older ones are no evidence.
-  Interval oldest() const { return closed_ - std::min(closed_, Segment::kLongestSpan - 2); }
-  // Earlier intervals had packets before this boot, or have waited for a link for longer than a verdict would last.
-  Interval counted_from() const;
-
-  // `route` begins with this router. Both may return null.
-  Segment* find(const Route& route);
-  Segment* find_or_admit(const Route& route);
-  // In a fixed order.
-  std::vector<Segment*> segments();
+  void post() override;
+  Segment* find(const Route& route) override;
+  Segment* find_or_admit(const Route& route) override;
+  std::vector<Segment*> segments() override;
   // For a question, which changes nothing: they lack the last moment's packets.
   std::vector<const Segment*> posted_segments() const;
-  Agenda& agenda() { return agenda_; }
-  size_t size() const { return segments_.size(); }
+  size_t size() const override { return segments_.size(); }
   size_t size_of(RouterId neighbor) const { return sizes_.contains(neighbor) ? sizes_.at(neighbor) : 0; }
-  // Of closed intervals.
-  pb::Summary summarise(Segment& segment, Span span);
-  // Whether the link by which the segment's packets arrive ran at its capacity, as far as that is still remembered.
-  bool saw_full(const Segment& segment, Span span) const;
-  void erase_entries(Segment& segment, auto is_spent) { entries_ -= std::erase_if(segment.entries, is_spent); }
-  void erase(const Segment& segment);
+  pb::Summary summarise(Segment& segment, Span span) override;
+  bool saw_full(const Segment& segment, Span span) const override;
+  void erase(const Segment& segment) override;
 
   // When the clock is stepped, since intervals may then come again.
   void clear();
@@ -171,11 +158,7 @@ class SegmentCounters {
   Key blank_;
   Now now_;
   uint32_t wipes_ = 1;  // of either way's cached counters
-  Interval closed_ = 0;
-  Interval booted_ = 0;
   Room room_;
-  size_t entries_ = 0;  // of all segments
-  Agenda agenda_;
   std::map<Key, std::unique_ptr<Segment>> segments_;
   HashMap<Key, Segment*> index_;  // of the same, for a quicker search
   HashMap<RouterId, size_t> sizes_;

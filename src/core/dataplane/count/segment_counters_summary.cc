@@ -1,5 +1,5 @@
 // How a segment's entries become a summary.
-#include "dataplane/count/sample.h"
+#include "boundary/sample.h"
 #include "dataplane/count/segment_counters.h"
 
 namespace tallymesh::count {

@@ -11,7 +11,7 @@ using Protection = boundary::Questions::Protection;
 
 }  // namespace
 
-Forwarder::Forwarder(count::Context& context, count::Tallies tallies, boundary::Questions& questions,
+Forwarder::Forwarder(count::Context& context, count::Tallies& tallies, boundary::Questions& questions,
                      boundary::PacketEvents& events, Customers& customers, size_t mtu, size_t reroute_buffer_bytes,
                      Deliver deliver)
     : context_(context),

@@ -40,13 +40,14 @@ class Forwarder {
     std::function<const Route&(const Route&)> on_route;
   };
 
-  Forwarder(count::Context& context, count::Tallies tallies, boundary::Questions& questions,
+  Forwarder(count::Context& context, count::Tallies& tallies, boundary::Questions& questions,
             boundary::PacketEvents& events, Customers& customers, size_t mtu, size_t reroute_buffer_bytes,
             Deliver deliver);
 
   void set_hooks(Hooks hooks) { hooks_ = std::move(hooks); }
 
   void set_batch(Duration batch) { intake_ = Intake(batch); }
+  count::Tallies& tallies() { return tallies_; }
   RouteFilter& filter() { return filter_; }
   RecentPackets& recent() { return recent_; }
   size_t mtu() const { return mtu_; }
@@ -150,7 +151,7 @@ class Forwarder {
   void on_notice(const wire::Notice& notice);
 
   count::Context& context_;
-  count::Tallies tallies_;
+  count::Tallies& tallies_;
   Counters& counters_;
   RouterId self_;
   boundary::Questions& questions_;

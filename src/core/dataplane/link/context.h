@@ -9,8 +9,8 @@
 #include "base/counters.h"
 #include "base/pacing.h"
 #include "boundary/commands.h"
+#include "boundary/overload.h"
 #include "dataplane/link/datagram_buffer.h"
-#include "dataplane/link/overload.h"
 #include "wire/certificate.h"
 #include "wire/datagram.h"
 
@@ -38,19 +38,9 @@ class Listener {
   // A frame for a link that is silent or down. It may yet arrive.
   virtual void on_stranded(Bytes /*frame*/) {}
   // Between two sessions a neighbour may have rebooted, or been resumed from a snapshot with its old boot id.
-  virtual void on_session_opened(RouterId neighbor, bool may_have_forgotten) = 0;
-  virtual void on_link_up(RouterId neighbor) = 0;
-  virtual void on_link_down(RouterId neighbor, std::string_view why) = 0;
-  // The session with that boot of the neighbour is about to end, as one end has forgotten part of it.
-  virtual void on_rollback(RouterId /*neighbor*/, BootId /*its_boot*/) {}
-  // The figure of a link's Pace has changed, or the capacity of its circuits that are up.
+  virtual void on_met_again(RouterId /*neighbor*/) {}
+  // See boundary::CapacityChanged.
   virtual void on_measured() {}
-  // `why` is empty if the circuit has come up.
-  virtual void on_circuit(RouterId /*neighbor*/, size_t /*circuit*/, std::string_view /*why*/) {}
-  virtual void on_link_blocked(RouterId /*neighbor*/, std::string_view /*why*/) {}
-  virtual bool is_dead_key(RouterId router, uint32_t generation) const = 0;
-  // A pardon names this very key. A folder from a backup may have certified it again.
-  virtual bool is_revoked(std::string_view /*key*/) const { return false; }
 
  protected:
   ~Listener() = default;
@@ -72,12 +62,10 @@ struct Context {
   BufferPool pool{};
   BufferPool joiners_pool{};                   // apart, as this memory comes back while it is still in the cache
   std::map<RouterId, Incarnation> last_met{};  // outlives a link that is taken out of the certificate and put back
-  TokenBucket strangers{1000, 200};  // identities not seen before, which anyone can send and each cost a verification
-  FooterEdit edit_footer{};          // only a Stage sets it
-  size_t largest_datagram = datagram_bytes;  // both as RouterConfig's
+  FooterEdit edit_footer{};                    // only a Stage sets it
+  size_t largest_datagram = datagram_bytes;    // both as RouterConfig's
   Duration batch{};
   bool host_seals_trains = false;
-  uint64_t sessions_opened = 0;
 
   size_t content_bytes() const { return datagram_bytes - wire::kDatagramOverhead; }
   size_t largest_content() const { return largest_datagram - wire::kDatagramOverhead; }

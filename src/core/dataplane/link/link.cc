@@ -14,7 +14,6 @@ Link::Link(Context& context, boundary::LinkEvents& events, const wire::Certifica
 }
 
 void Link::on_greeting(Bytes datagram) {
-  if (is_shut()) return context_.counters.count(Reject::kOverBudget);
   if (health_.circuits.are_several()) {
     const Instant now = context_.clock.now();
     if (now < last_greeted_ + limits::kGreetingPause / 2 && std::ranges::equal(datagram, last_greeting_)) return;
@@ -30,22 +29,28 @@ void Link::execute(const boundary::RenewKeys& command) {
 
 void Link::execute(const boundary::OpenSession& command) {
   const SessionKeys& keys = command.keys;
-  end_session("it began a new session");
-  session_id_ = command.session;
-  peer_ = keys.peer;
+  close("it began a new session");
   peer_accepts_ = keys.peer_accepts;
-  peer_features_ = keys.peer_features;
-  const Incarnation before = std::exchange(context_.last_met[neighbor()], peer_);
-  const bool has_rebooted = before != Incarnation{} && before != peer_;
+  const Incarnation before = std::exchange(context_.last_met[neighbor()], keys.peer);
+  const bool has_rebooted = before != Incarnation{} && before != keys.peer;
   if (has_rebooted) health_.slowness = {};  // it was dead, and not slow
-  if (before == peer_) context_.overload.on_stall(neighbor(), slowness(), context_.self.certificate.max_compromised);
+  if (before == keys.peer)
+    context_.overload.on_stall(neighbor(), slowness(), context_.self.certificate.max_compromised);
   health_.circuits.restart();
   follow_circuits();
   session_ = std::make_unique<Session>(context_, wire::Certificate::Link{neighbor(), terms_.cost, capacity_bps()}, keys,
                                        health_);
-  state_ = State::kSyncing;
-  ++context_.sessions_opened;
-  context_.listener.on_session_opened(neighbor(), before != Incarnation{});
+  status_ = {.state = State::kSyncing,
+             .session = command.session,
+             .opened = context_.clock.now(),
+             .peer = keys.peer,
+             .peer_features = keys.peer_features};
+  if (before != Incarnation{}) context_.listener.on_met_again(neighbor());
+  tell_of_state();
+}
+
+void Link::tell_of_state(std::string_view why) {
+  events_.on(boundary::LinkChanged{neighbor(), status_, std::string(why)});
 }
 
 void Link::on_sealed(Bytes datagram) {
@@ -61,18 +66,14 @@ void Link::on_train(wire::Datagrams train, JoinedTrains* joined) {
 
 void Link::notice_rollback() {
   if (!session_->was_rolled_back()) return;
-  context_.listener.on_rollback(neighbor(), peer_.boot);
+  events_.on(boundary::RolledBack{neighbor(), peer_boot()});
   close("its two ends remember different datagrams, as if one was resumed from a snapshot");
 }
 
 void Link::on_synced() {
-  if (state_ == State::kSyncing) state_ = State::kHeld;
-}
-
-void Link::on_waste() {
-  if (waste_.take(context_.clock.now())) return;
-  shut_until_ = context_.clock.now() + limits::kDistrustTime;
-  close(why_not_up());
+  if (status_.state != State::kSyncing) return;
+  status_.state = State::kHeld;
+  tell_of_state();
 }
 
 // A shortage of CPU that others share would only be made worse.
@@ -85,32 +86,31 @@ void Link::on_late_packet() {
 }
 
 void Link::poll() {
-  INVARIANT((state_ == State::kDown) == !session_);
+  INVARIANT((status_.state == State::kDown) == !session_);
   if (is_asleep()) return void(health_.sleep.last_poll = context_.clock.now());
-  if (is_shut()) return;
   if (std::exchange(was_interrupted_, false)) return close("its packets expired in a pause or a silence");
   if (!session_) return;
   if (const std::string_view why = session_->poll(); !why.empty()) return close(why);
   if (health_.circuits.are_several()) follow_circuits();
-  if (state_ == State::kHeld && context_.caught_up && !is_held_down() && clocks_agree()) {
-    state_ = State::kUp;
-    up_since_ = context_.clock.now();
-    came_up_ = context_.clock.packet_time();
-    context_.listener.on_link_up(neighbor());
+  if (status_.state == State::kHeld && context_.caught_up && !is_held_down() && clocks_agree()) {
+    status_.state = State::kUp;
+    status_.up_since = context_.clock.now();
+    status_.came_up = context_.clock.packet_time();
+    tell_of_state();
   }
-  if (state_ == State::kUp) session_->sleep_if_idle();
+  if (status_.state == State::kUp) session_->sleep_if_idle();
 }
 
 bool Link::is_held_long() const {
   const Instant now = context_.clock.now();
-  return state_ == State::kHeld && is_held_down() && now >= held_until_ - hold_down_ + limits::kHoldDownOfOnlyWay;
+  return status_.state == State::kHeld && is_held_down() &&
+         now >= held_until_ - hold_down_ + limits::kHoldDownOfOnlyWay;
 }
 
 std::string_view Link::why_not_up() const {
-  if (is_shut()) return "it flooded us with control messages";
-  if (state_ == State::kDown) return "it has no session";
-  if (state_ == State::kSyncing) return "the two ends are comparing ledgers";
-  if (state_ == State::kUp) return {};
+  if (status_.state == State::kDown) return "it has no session";
+  if (status_.state == State::kSyncing) return "the two ends are comparing ledgers";
+  if (status_.state == State::kUp) return {};
   if (context_.clock.now() < held_until_) return "it is held down after a failure";
   if (is_held_down()) return "it lost large datagrams, and none has crossed since";
   return context_.caught_up ? "it is still catching up, or its clock is too far from ours" : "we are still catching up";
@@ -142,26 +142,21 @@ bool Link::clocks_agree() const {
 }
 
 void Link::close(std::string_view why) {
-  const bool had_session = session_ != nullptr;
-  end_session(why);
-  events_.on(boundary::LinkClosed{neighbor(), had_session});
-}
-
-void Link::end_session(std::string_view why) {
   if (!session_) return;
   session_->abandon();
   session_.reset();
   health_.sleep = {};
   is_released_ = false;
-  if (std::exchange(state_, State::kDown) != State::kUp) return;
+  if (std::exchange(status_.state, State::kDown) != State::kUp) return tell_of_state(why);
+
   // Each 10 s of being up halves what earlier failures have built up.
   const Instant now = context_.clock.now();
-  const Duration remembered = hold_down_ / (int64_t{1} << std::min<int64_t>((now - up_since_) / 10s, 32));
+  const Duration remembered = hold_down_ / (int64_t{1} << std::min<int64_t>((now - status_.up_since) / 10s, 32));
   hold_down_ = std::clamp(4 * remembered, limits::kFirstHoldDown, limits::kLongestHoldDown);
   held_until_ = now + hold_down_;
   ++failures_;
   ++context_.counters.link_failures;
-  context_.listener.on_link_down(neighbor(), why);
+  tell_of_state(why);
 }
 
 void Link::set_terms(const wire::Certificate::Link& terms) {
@@ -176,10 +171,11 @@ void Link::set_terms(const wire::Certificate::Link& terms) {
   follow_capacity(before_bps);
 }
 
-void Link::on_certified_by_peer(uint64_t capacity_bps) {
-  const uint64_t before_bps = this->capacity_bps();
-  peers_capacity_bps_ = capacity_bps;
+void Link::on_peers_capacity(uint64_t certified_bps, uint64_t advertised_bps) {
+  const uint64_t before_bps = capacity_bps();
+  peers_capacity_bps_ = certified_bps;
   follow_capacity(before_bps);
+  if (capacity_bps() == 0) health_.fullness.set_capacity(advertised_bps);
 }
 
 void Link::follow_capacity(uint64_t before_bps) {
@@ -202,14 +198,14 @@ void Link::follow_circuits() {
   if (capacity_bps() != before_bps) {
     expect_at_most(requested_bps_);
     if (session_) session_->resize(capacity_bps());
-    if (state_ == State::kUp) context_.listener.on_measured();
+    if (status_.state == State::kUp) context_.listener.on_measured();
   }
   if (!session_ || context_.clock.now() < session_->opened() + limits::kOpeningGrace) return;
   for (size_t circuit = 0; circuit < health_.circuits.terms().size(); ++circuit) {
     const std::string_view why = health_.circuits.why_not_up(circuit);
     if (why.empty() == ((told_down_ >> circuit & 1) == 0)) continue;
     told_down_ ^= 1 << circuit;
-    context_.listener.on_circuit(neighbor(), circuit, why);
+    events_.on(boundary::CircuitChanged{neighbor(), circuit, std::string(why)});
   }
 }
 
@@ -228,7 +224,7 @@ bool Link::execute(const boundary::Send& command) {
 
 std::optional<Drop> Link::send_frame(const Origin& origin, Bytes frame, size_t data_bytes) {
   if (strands_frames()) context_.listener.on_stranded(frame);
-  if (state_ != State::kUp) return Drop::kLinkDown;
+  if (status_.state != State::kUp) return Drop::kLinkDown;
   // We may accept more than the neighbour does. What it refused would look like loss on the wire.
   if (frame.size() > largest_frame_taken(peer_accepts_)) return Drop::kTooBig;
   if (!session_->push(origin, frame, data_bytes)) return Drop::kOverflow;

@@ -4,11 +4,6 @@ namespace tallymesh::link {
 
 void Links::match_certificate() {
   const auto& certified = context_.self.certificate.links;
-  for (const auto& link : links_) {
-    if (std::ranges::count(certified, link->neighbor(), &wire::Certificate::Link::neighbor) == 0) {
-      link->close("it is no longer certified");
-    }
-  }
   std::vector<std::unique_ptr<Link>> old = std::exchange(links_, {});
   by_neighbor_.clear();
   for (const auto& terms : certified) {
@@ -26,7 +21,7 @@ void Links::on_pause(Duration pause) const {
   }
 }
 
-void Links::prefetch_sessions() const {
+void Links::prefetch() const {
   for (const auto& link : links_) link->prefetch_sleep();
   for (const auto& link : links_) {
     prefetch_memory(&by_neighbor_[number(link->neighbor())], 1);
@@ -65,25 +60,6 @@ void Links::on_datagrams(wire::Datagrams datagrams, JoinedTrains* joined) {
       for (const Bytes datagram : train) on_datagram(datagram);
     }
   }
-}
-
-std::optional<Instant> Links::summary_waits_since(RouterId neighbor, const Route& segment) {
-  Link* link = find(neighbor);
-  return link && link->session() ? link->session()->summaries().waits_since(segment) : std::nullopt;
-}
-
-void Links::on_discarded_by(RouterId neighbor) const {
-  const Link* link = find(neighbor);
-  if (link && link->session()) link->session()->on_discarded();
-}
-
-void Links::on_slow_down(RouterId neighbor, uint64_t bps) const {
-  const Link* link = find(neighbor);
-  if (link && link->session()) link->session()->slow_down(bps);
-}
-
-size_t Links::count_at_least(State state) const {
-  return std::ranges::count_if(links_, [&](const auto& link) { return link->state() >= state; });
 }
 
 }  // namespace tallymesh::link

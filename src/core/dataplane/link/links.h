@@ -5,28 +5,39 @@
 
 namespace tallymesh::link {
 
-class Links {
+class Links final : public boundary::Links {
  public:
-  Links(Context context, boundary::LinkEvents& events) : context_(std::move(context)), events_(events) {}
+  Links(Context context, boundary::LinkEvents& events) : context_(std::move(context)), events_(events) {
+    match_certificate();
+  }
+  Links(const Links&) = delete;
 
   void set_footer_edit(FooterEdit edit) { context_.edit_footer = std::move(edit); }
-  void set_caught_up() { context_.caught_up = true; }
-
+  // Before a turn that begins with cold caches: see base/prefetch.h.
+  void prefetch() const;
   void on_pause(Duration pause) const;
   void on_datagram(Bytes datagram);
   void on_datagrams(wire::Datagrams datagrams, JoinedTrains* joined);
+  // Once for each poll of the whole router, before all else.
+  void measure_load() { context_.overload.on_poll(context_.counters.packets_offered, context_.batch > 0s); }
   void on_loans_ended() { context_.pool.on_loans_ended(); }
-  void on_shortage(RouterId witness) {
+  void poll() const {
+    for (const auto& link : links_) link->poll();
+  }
+  // Once a second.
+  void trim() { context_.pool.trim(); }
+
+  boundary::LinkSettings settings() const override {
+    return {context_.dead_time, context_.datagram_bytes, context_.largest_datagram, context_.batch};
+  }
+  void match_certificate() override;
+  boundary::Link& link_to(RouterId neighbor) override { return *find(neighbor); }
+  void set_caught_up() override { context_.caught_up = true; }
+  const Overload& overload() const override { return context_.overload; }
+  void on_news(size_t routers) override { context_.overload.on_news(routers); }
+  void on_shortage(RouterId witness) override {
     context_.overload.on_witness(witness, context_.self.certificate.max_compromised);
   }
-  void on_discarded_by(RouterId neighbor) const;
-  void on_slow_down(RouterId neighbor, uint64_t bps) const;
-  void on_news(size_t routers) { context_.overload.on_news(routers); }
-  crypto::Random& random() const { return context_.random; }
-  const Overload& overload() const { return context_.overload; }
-  bool shares_core() const { return context_.batch > 0s; }
-  // Nothing if no summary of that segment waits for the link.
-  std::optional<Instant> summary_waits_since(RouterId neighbor, const Route& segment);
 
   // Null unless it is a certified neighbour.
   Link* find(RouterId neighbor) const {
@@ -34,18 +45,9 @@ class Links {
   }
   // In the certificate's order.
   const std::vector<std::unique_ptr<Link>>& all() const { return links_; }
-  size_t count_at_least(State state) const;
   Duration dead_time() const { return context_.dead_time; }
   Duration longest_dead_time() const { return limits::kMostDeadTimes * context_.dead_time; }
-  uint64_t sessions_opened() const { return context_.sessions_opened; }
   bool caught_up() const { return context_.caught_up; }
-
- protected:
-  Context& context() { return context_; }
-  const Context& context() const { return context_; }
-  // Adds and removes links to match the router's own certificate.
-  void match_certificate();
-  void prefetch_sessions() const;
 
  private:
   Context context_;

@@ -7,23 +7,6 @@
 
 namespace tallymesh::link {
 
-Duration Slowness::at(Instant now) const {
-  if (peak_ == 0s) return peak_;
-  return std::chrono::floor<Duration>(peak_ * faded(now - peaked_, limits::kSlownessHalfLife));
-}
-
-void Slowness::add(Instant now, Duration wait) {
-  peak_ = std::max(at(now), wait);
-  peaked_ = now;
-}
-
-void UsualSlowness::add(Instant now, Duration wait) {
-  if (now >= occasion_until_) earlier_ = all_, occasion_until_ = now + limits::kLongestLag;
-  if (wait > all_.at(now)) fresh_until_ = now + limits::kLagMemory;
-  all_.add(now, wait);
-  recurring_.add(now, std::min(wait, earlier_.at(now)));
-}
-
 Duration Liveness::on_heard(Instant now, Duration round_trip) {
   const Duration wait = probed_since_ ? now - *probed_since_ - round_trip : 0s;
   if (probed_since_) slowness_.add(now, wait);

@@ -8,34 +8,9 @@
 // the dead time follows the stalls, and traffic leaves a dead neighbour by link/silence.h. See journal/collapse.md.
 #pragma once
 
-#include "base/limits.h"
+#include "boundary/slowness.h"
 
 namespace tallymesh::link {
-
-// The longest of recent waits, such as for a neighbour to answer a probe.
-class Slowness {
- public:
-  Duration at(Instant now) const;
-  void add(Instant now, Duration wait);
-
- private:
-  Duration peak_{};
-  Instant peaked_{};
-};
-
-// The same for waits that recur. A single long one counts only for a moment.
-class UsualSlowness {
- public:
-  Duration at(Instant now) const { return std::max(recurring_.at(now), now < fresh_until_ ? all_.at(now) : 0s); }
-  void add(Instant now, Duration wait);
-
- private:
-  Slowness all_;
-  Slowness earlier_;  // as that was before the present occasion: one stall makes many answers late
-  Slowness recurring_;
-  Instant occasion_until_{};
-  Instant fresh_until_{};
-};
 
 class Liveness {
  public:

@@ -4,9 +4,9 @@
 
 #include <deque>
 
+#include "boundary/clock_reading.h"
 #include "crypto/fast.h"
 #include "dataplane/link/circuits.h"
-#include "dataplane/link/clock_reading.h"
 #include "dataplane/link/context.h"
 #include "dataplane/link/control_queue.h"
 #include "dataplane/link/fullness.h"
@@ -125,7 +125,7 @@ class Session {
 
   void renew(const SessionKeys& keys) { tags_.renew(keys); }
   Stream& stream() { return wake(), stream_; }
-  bool has_room() const { return stream_.has_room(); }
+  size_t unsent_bytes() const { return stream_.unsent(); }
   ControlQueue& summaries() { return wake(), summaries_; }
   ControlQueue& traces() { return wake(), traces_; }
   Instant opened() const { return opened_; }

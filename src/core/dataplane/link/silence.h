@@ -12,8 +12,6 @@ namespace tallymesh::link {
 
 class Silence {
  public:
-  static constexpr Duration kLeastJitter = 10ms;  // an idle daemon's turn
-
   // An ACK has spoken of new datagrams. `due` is SendWindow::ack_due(), here and below.
   void on_answer(Instant now, Instant due);
   // An empty datagram has come with an old ACK: a hello, or the answer to a probe.

@@ -8,23 +8,8 @@
 
 namespace tallymesh::link {
 
-// The author's half.
-class OwnSlowdowns {
- public:
-  void add(Instant now, uint64_t bps) {
-    const uint64_t before = lowest_bps(now);
-    lowest_bps_ = before == 0 || bps == 0 ? std::max(before, bps) : std::min(before, bps);
-    until_ = bps > 0 ? Instant::max() : now + 2 * limits::kSlowdownMemory;
-  }
-  // Of those that a correct neighbour may still tell of, or 0.
-  uint64_t lowest_bps(Instant now) const { return now < until_ ? lowest_bps_ : 0; }
-
- private:
-  uint64_t lowest_bps_ = 0;
-  Instant until_{};
-};
-
-// The neighbour's half, for one session: after that the author may have forgotten.
+// The neighbour's half, for one session: after that the author may have forgotten. The author's is in
+// neighbor/own_slowdowns.h.
 struct HeededSlowdown {
   bool has_cost_packets_since(Instant since, Instant now) const {
     return last_drop >= std::max(since, now - limits::kSlowdownMemory);

@@ -5,8 +5,8 @@
 #include <memory>
 
 #include "base/pacing.h"
-#include "dataplane/count/agenda.h"
-#include "dataplane/count/late_news.h"
+#include "boundary/agenda.h"
+#include "boundary/late_news.h"
 #include "wire/messages.pb.h"
 
 namespace tallymesh::count {
@@ -50,7 +50,7 @@ struct Entry {
   using ShareKey = std::array<uint64_t, 4>;
 
   ShareKey key;
-  absl::InlinedVector<uint32_t, 4> prints;  // both ways: see count/sample.h
+  absl::InlinedVector<uint32_t, 4> prints;  // both ways: see boundary/sample.h
   // A crowded router has millions of entries, so what follows a count goes into its padding.
   [[no_unique_address]] Count sent;
   uint32_t barred = 0;  // the second kind of credit

@@ -15,7 +15,7 @@
 #include "base/clock.h"
 #include "base/limits.h"
 #include "base/pacing.h"
-#include "dataplane/link/liveness.h"
+#include "boundary/slowness.h"
 
 namespace tallymesh::link {
 
@@ -38,7 +38,7 @@ constexpr Symptoms operator|(Symptoms a, Symptoms b) { return static_cast<Sympto
 
 class Overload {
  public:
-  explicit Overload(const Clock& clock) : clock_(clock), polled_(clock.now()) {}
+  explicit Overload(const Clock& clock) : clock_{&clock}, polled_(clock.now()) {}
 
   // Once for each poll, when all input has been read. Only where routers share cores does it pay to shed for longer.
   void on_poll(uint64_t packets_offered, bool shares_core = false);
@@ -98,6 +98,16 @@ class Overload {
   static constexpr Duration kEndless = 1h;
 
   using Neighbors = std::map<RouterId, Instant>;
+  // The control plane's copy of a worker's state goes on by its own clock.
+  struct OwnClock {
+    const Clock* clock;
+
+    explicit OwnClock(const Clock* own) : clock(own) {}
+    OwnClock(const OwnClock&) = default;
+
+    OwnClock& operator=(const OwnClock& /*other*/) { return *this; }
+    Instant now() const { return clock->now(); }
+  };
   struct Stalls {
     Slowness longest;
     Instant last = Instant::never();
@@ -109,7 +119,7 @@ class Overload {
   void note_standstill();
   size_t count_in(Neighbors& recent, RouterId neighbor) const;
 
-  const Clock& clock_;
+  OwnClock clock_;
   Instant polled_;
   // When each symptom was last seen.
   Instant paused_at_ = Instant::never();

@@ -8,7 +8,7 @@
 // A sample also tells of undated packets (count/dates.h), which are no evidence either.
 #pragma once
 
-#include "dataplane/count/segment.h"
+#include "boundary/segment.h"
 
 namespace tallymesh::count {
 

@@ -1,8 +1,8 @@
-#include "dataplane/count/agenda.h"
+#include "boundary/agenda.h"
 
 #include "base/invariant.h"
 #include "base/prefetch.h"
-#include "dataplane/count/segment.h"
+#include "boundary/segment.h"
 
 namespace tallymesh::count {
 namespace {

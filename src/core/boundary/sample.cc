@@ -1,4 +1,4 @@
-#include "dataplane/count/sample.h"
+#include "boundary/sample.h"
 
 #include <numeric>
 

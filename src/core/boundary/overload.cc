@@ -1,11 +1,9 @@
-#include "dataplane/link/overload.h"
+#include "boundary/overload.h"
 
 #include <algorithm>
 #include <functional>
 #include <utility>
 #include <vector>
-
-#include "dataplane/link/silence.h"
 
 namespace tallymesh::link {
 namespace {
@@ -29,7 +27,7 @@ void Overload::on_poll(uint64_t packets_offered, bool shares_core) {
   if (input_wait() > limits::kLate && has(kLagging | kShortage)) note_standstill();
   const Duration lag = std::min(clock_.now() - std::exchange(polled_, clock_.now()), limits::kLongestLag);
   control_queue_.add(clock_.now(), lag);
-  if (lag > Silence::kLeastJitter) usual_turns_.add(clock_.now(), lag);
+  if (lag > kLeastJitter) usual_turns_.add(clock_.now(), lag);
   const Duration longest_wait = std::max(control_queue_.at(clock_.now()), answers_.at(clock_.now()));
   patience_ = longest_wait > limits::kBearableLag ? kEndless : kPatienceFactor * longest_wait;
   // Each falls in the waits that are longer than its limit, and rises in the others.
