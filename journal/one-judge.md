@@ -15,7 +15,7 @@ The review had switched off 19 rules, and 18 broke a test. So the rules were to 
 
 | step | now | lines in the core |
 |---|---|---|
-| [overload](../src/core/dataplane/link/overload.h) | One set of five symptoms, read as it is now or since a time. It replaces nine questions. The other three are about something else: stale input, one neighbour, and whether to tell the neighbours | +25 |
+| [overload](../src/core/boundary/overload.h) | One set of five symptoms, read as it is now or since a time. It replaces nine questions. The other three are about something else: stale input, one neighbour, and whether to tell the neighbours | +25 |
 | [the judge](../src/core/control/audit/loss_judge.cc) | Seven thresholds in one table, which one function reads. It has no clock, map or ledger: it marks the entries and returns charges. [Another table](../src/core/control/audit/offences.h) gives all 19 offences their weight, verdict and probation. The penalty has one entrance in place of seven | +176 |
 | the switchboard | Policy went to `hold_downs`, `flood_watch`, `disk_failure` and `key_rotation`, and into `history`, `roll_call`, `readiness` and `journal`. A poll is four named steps. The daemon is told that a record is stored, and no longer looks for that word in its log | +148 |
 | repeats | Six small pieces of logic are written once | +7 |
