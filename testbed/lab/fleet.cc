@@ -116,7 +116,7 @@ void Fleet::brief(RouterId id, Running& running) const {
 void Fleet::update(RouterId id, Running& running) const {
   // Not before the traffic starts: in a cold start every router has the same signatures to verify.
   if (started_at_ != 0 && !pace_.niceness.empty() && !std::exchange(running.niced, true)) {
-    running.process.set_niceness(pace_.niceness.at(id));
+    running.process.share_cores(pace_.niceness.at(id));
   }
   if (!running.told_start && started_at_ != 0) {
     pb::Order order;

@@ -37,8 +37,8 @@ class Fleet {
  private:
   struct Running {
     Running(const std::vector<std::string>& command, const std::filesystem::path& log, std::pair<Line, Line> ends,
-            bool shares_session)
-        : process(command, log, ends.second.descriptor(), shares_session), line(std::move(ends.first)) {}
+            bool is_crowded)
+        : process(command, log, ends.second.descriptor(), is_crowded), line(std::move(ends.first)) {}
     Process process;
     Line line;
     bool briefed = false;

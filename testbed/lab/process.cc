@@ -2,11 +2,14 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <sched.h>
+#include <sys/personality.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <climits>
 #include <csignal>
 #include <cstring>
 #include <system_error>
@@ -16,10 +19,11 @@ namespace tallymesh::lab {
 namespace {
 
 // Runs in the child of a program with threads, so it must not allocate or lock.
-[[noreturn]] void become(char* const* argv, const char* log, int inherited, bool shares_session, pid_t parent) {
+[[noreturn]] void become(char* const* argv, const char* log, int inherited, bool is_crowded, pid_t parent) {
   prctl(PR_SET_PDEATHSIG, SIGKILL);
   if (getppid() != parent) _exit(1);
-  shares_session ? setpgid(0, 0) : setsid();  // either way, Ctrl-C is for the launcher alone
+  is_crowded ? setpgid(0, 0) : setsid();  // either way, Ctrl-C is for the launcher alone
+  if (is_crowded) personality(personality(UINT_MAX) | ADDR_NO_RANDOMIZE);  // a container may refuse it
   const int output = open(log, O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0644);
   dup2(output, STDOUT_FILENO);
   dup2(output, STDERR_FILENO);
@@ -36,14 +40,14 @@ namespace {
 }  // namespace
 
 Process::Process(const std::vector<std::string>& command, const std::filesystem::path& log, int inherited,
-                 bool shares_session) {
+                 bool is_crowded) {
   std::vector<char*> argv;
   argv.reserve(command.size() + 1);
   for (const std::string& word : command) argv.push_back(const_cast<char*>(word.c_str()));
   argv.push_back(nullptr);
   const pid_t parent = getpid();
   pid_ = fork();
-  if (pid_ == 0) become(argv.data(), log.c_str(), inherited, shares_session, parent);
+  if (pid_ == 0) become(argv.data(), log.c_str(), inherited, is_crowded, parent);
   if (pid_ < 0) throw std::system_error(errno, std::generic_category(), "cannot start " + command[0]);
 }
 
@@ -56,8 +60,11 @@ void Process::signal(int number) const {
   if (pid_ > 0) kill(pid_, number);
 }
 
-void Process::set_niceness(int niceness) const {
-  if (pid_ > 0) setpriority(PRIO_PROCESS, pid_, getpriority(PRIO_PROCESS, 0) + niceness);
+void Process::share_cores(int niceness) const {
+  if (pid_ <= 0) return;
+  setpriority(PRIO_PROCESS, pid_, getpriority(PRIO_PROCESS, 0) + niceness);
+  const sched_param no_priority{};
+  if (sched_getscheduler(pid_) == SCHED_OTHER) sched_setscheduler(pid_, SCHED_BATCH, &no_priority);
 }
 
 std::optional<std::string> Process::wait() {
