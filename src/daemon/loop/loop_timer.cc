@@ -2,6 +2,8 @@
 
 #include <fcntl.h>
 
+#include <asio/post.hpp>
+
 #include "operator/files.h"
 #include "router/router.h"
 
@@ -9,12 +11,35 @@ namespace tallymesh {
 namespace {
 
 constexpr Duration kIdlePeriod = kPollPeriod / 2;
+constexpr Duration kCoarseBatch = 10ms;  // it can do with the whole milliseconds in which a sleep is given
 
 }  // namespace
 
 LoopTimer::LoopTimer(asio::io_context& io, Duration batch, std::function<Instant()> turn)
     : io_(io), batch_(batch), turn_(std::move(turn)), timer_(io) {
   wake_by(read_clock());
+}
+
+// A timer costs two more system calls in each turn than a sleep with a limit.
+void LoopTimer::run() {
+  sleeps_until_alarm_ = batch_ >= kCoarseBatch;
+  if (!sleeps_until_alarm_) return void(io_.run());
+  timer_.cancel();
+  while (!io_.stopped()) {
+    const auto left = std::chrono::round<std::chrono::milliseconds>(alarm_ - read_clock());
+    if (left > 0ms && io_.run_one_for(left) > 0) continue;
+    if (left <= 0ms) run_waiting_handlers();
+    if (io_.stopped()) return;
+    alarm_ = Instant::max();
+    take();
+  }
+}
+
+// But not those that they post in turn, which may never end.
+void LoopTimer::run_waiting_handlers() {
+  const auto is_done = std::make_shared<bool>(false);
+  asio::post(io_, [is_done] { *is_done = true; });
+  while (!*is_done && io_.run_one() > 0) continue;
 }
 
 // When batching, a descriptor must not even be registered: the kernel would end the sleep for each datagram.
@@ -42,6 +67,7 @@ void LoopTimer::take() {
 void LoopTimer::wake_by(Instant when) {
   if (when >= alarm_) return;
   alarm_ = when;
+  if (sleeps_until_alarm_) return;
   timer_.expires_at(std::chrono::steady_clock::time_point(when.uptime()));
   timer_.async_wait([this](std::error_code cancelled) {
     if (cancelled) return;

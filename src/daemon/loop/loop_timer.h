@@ -23,12 +23,16 @@ class LoopTimer {
   // `turn` returns when it wants to run again at the latest.
   LoopTimer(asio::io_context& io, Duration batch, std::function<Instant()> turn);
 
+  // As the io_context's.
+  void run();
+
   // These three do nothing when batching.
   void wake_on(int descriptor);
   void forget(int descriptor);
   void wake_soon();
 
  private:
+  void run_waiting_handlers();
   void take();
   void wake_by(Instant when);
   void await(asio::posix::stream_descriptor& input);
@@ -38,6 +42,7 @@ class LoopTimer {
   std::function<Instant()> turn_;
   asio::steady_timer timer_;
   Instant alarm_ = Instant::max();
+  bool sleeps_until_alarm_ = false;  // so timer_ is not used
   std::list<asio::posix::stream_descriptor> inputs_;
   std::map<int, asio::posix::stream_descriptor*> by_descriptor_;
 };
