@@ -10,7 +10,8 @@ constexpr size_t kBytesPerTurn = UdpSocket::kBufferBytes;
 constexpr size_t kDatagramOverhead = 512;
 constexpr size_t kCachedBytes = 256 << 10;  // are sent on before more is read
 constexpr size_t kPacketsPerTurn = 256;
-constexpr size_t kReadsAtOnce = 32;  // of the TUN device: they share one look at the host's rules
+constexpr size_t kReadsAtOnce = 32;       // of the TUN device: they share one look at the host's rules
+constexpr size_t kLeastLentPiece = 4096;  // the kernel takes longer to gather shorter ones than we do to copy them
 constexpr Duration kLongestDiskWait = 50ms;
 
 }  // namespace
@@ -252,8 +253,8 @@ void Daemon::Loop::send_unsealed(const link::UnsealedTrain& train) {
     copy.ends = in_router_->pile.copy(train.ends);
     return in_router_->outgoing.push_back({*to, {}, std::move(copy)});
   }
-  const auto room = socket_.room_for_train(train.size());
-  const bool is_copied = !flushes_first_ || !socket_.takes_trains(*to);
+  const bool is_copied = !flushes_first_ || train.piece_size() < kLeastLentPiece || !socket_.takes_trains(*to);
+  const auto room = socket_.room_for_train(train.size() - (is_copied ? 0 : train.content.size()));
   sealed_.push_back(train.write(room, is_copied ? nullptr : &train_parts_));
   is_copied ? socket_.send_train(*to, room, train.piece_size())
             : socket_.send_train(*to, train_parts_, train.piece_size());

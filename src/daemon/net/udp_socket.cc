@@ -23,6 +23,7 @@ constexpr size_t kReceivedBytes = 48 << 10;
 constexpr size_t kTrainsAtOnce = 8;
 constexpr size_t kTrainsBytesAtOnce = 192 << 10;
 constexpr size_t kQueuedBytes = kLargestPayload + (32 << 10);
+constexpr size_t kLentBytes = 128 << 10;  // of trains that lie in the caller's memory
 
 // Each datagram's content, and what lies before and after each.
 constexpr size_t kMostPartsOfTrain = 2 * wire::kTrainDatagrams + 1;
@@ -130,8 +131,10 @@ Descriptor UdpSocket::open(const Endpoint& listen) const {
   return socket;
 }
 
-// The port is shared only once it is ours, so that a second tallyd is still refused.
+// The port is shared only once it is ours, so that a second tallyd is still refused. And only if another socket needs
+// it, as the kernel then has a choice to make for each datagram.
 Descriptor UdpSocket::open_receiver(const Endpoint& listen, bool beside_own) const {
+  if (beside_own) set_option(socket_, SOL_SOCKET, SO_REUSEPORT, 1);
   Descriptor socket = open(listen);
   checked(socket.get(), "open a UDP socket");
   enlarge_buffer(socket, SO_RCVBUFFORCE, SO_RCVBUF);
@@ -141,7 +144,6 @@ Descriptor UdpSocket::open_receiver(const Endpoint& listen, bool beside_own) con
   const SocketAddress address = address_of(listen, wire::is_ipv4(listen.address));
   const std::string what = "listen on " + listen.text();
   checked(::bind(socket.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address), what);
-  set_option(socket, SOL_SOCKET, SO_REUSEPORT, 1);
   return socket;
 }
 
@@ -169,8 +171,8 @@ bool UdpSocket::open_sender(const Destination& to) {
   Descriptor sender = open(listen_);
   const SocketAddress address = address_of(listen_, ipv4_);
   set_option(sender, SOL_UDP, UDP_GRO, receives_trains_);  // the kernel asks any of the port's sockets
-  if (can_be_spared(sender) && set_option(sender, SOL_SOCKET, SO_REUSEPORT, 1) &&
-      attach_zero(sender, SO_ATTACH_FILTER) &&
+  if (can_be_spared(sender) && set_option(socket_, SOL_SOCKET, SO_REUSEPORT, 1) &&
+      set_option(sender, SOL_SOCKET, SO_REUSEPORT, 1) && attach_zero(sender, SO_ATTACH_FILTER) &&
       ::bind(sender.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) == 0 &&
       attach_zero(sender, SO_ATTACH_REUSEPORT_CBPF)) {
     entry->second = std::move(sender);
@@ -281,7 +283,9 @@ std::span<const UdpSocket::Datagram> UdpSocket::receive(Arrivals& into) {
     usual_bytes_ = (7 * usual_bytes_ + rest.size()) / 8;
     const size_t step = train_step > 0 ? train_step : rest.size();
     do {
-      into.datagrams_.push_back({rest.first(std::min({step, rest.size(), slot_bytes_})), from});
+      Datagram& datagram = into.datagrams_.emplace_back();  // push_back would take it through the stack, and stall
+      datagram.bytes = rest.first(std::min({step, rest.size(), slot_bytes_}));
+      datagram.from = from;
       rest = rest.subspan(std::min(step, rest.size()));
     } while (!rest.empty());
   }
@@ -307,7 +311,8 @@ void UdpSocket::send(const Destination& to, Bytes datagram) {
 std::span<uint8_t> UdpSocket::room_for_train(size_t size) {
   INVARIANT(size <= kQueuedBytes);
   // Early enough that it has room to grow.
-  if (queued_ == kBatch || queued_bytes_ + std::max(size, kLargestPayload) > kQueuedBytes) flush();
+  if (queued_ == kBatch || lent_bytes_ >= kLentBytes || queued_bytes_ + std::max(size, kLargestPayload) > kQueuedBytes)
+    flush();
   return {&out_.memory[std::exchange(queued_bytes_, queued_bytes_ + size)], size};
 }
 
@@ -327,7 +332,10 @@ void UdpSocket::send_train(const Destination& to, Bytes train, size_t step) {
 void UdpSocket::send_train(const Destination& to, std::span<const Bytes> parts, size_t step) {
   INVARIANT(queued_ < kBatch && parts.size() <= kMostPartsOfTrain);
   queue(to, {});
-  for (const Bytes part : parts) parts_.push_back({const_cast<uint8_t*>(part.data()), part.size()});
+  for (const Bytes part : parts) {
+    parts_.push_back({const_cast<uint8_t*>(part.data()), part.size()});
+    lent_bytes_ += part.size();
+  }
   msghdr& message = out_.headers[queued_ - 1].msg_hdr;
   message.msg_iov = std::span(parts_).last(parts.size()).data();
   message.msg_iovlen = parts.size();
@@ -389,7 +397,7 @@ void UdpSocket::flush(Departures* departures) {
     next += std::max(sent, 1);  // one unreachable neighbour must not hold up the others
   }
   if (is_sampled) departures->on_sent();
-  queued_ = queued_bytes_ = 0;
+  queued_ = queued_bytes_ = lent_bytes_ = 0;
   parts_.clear();
 }
 

@@ -162,6 +162,7 @@ class UdpSocket {
   std::vector<iovec> parts_;  // of the queued trains that have several. It never moves while any is queued
   size_t queued_ = 0;
   size_t queued_bytes_ = 0;
+  size_t lent_bytes_ = 0;                                // in parts_
   std::array<uint8_t, kBatch> source_ports_{};           // of the messages
   std::vector<std::optional<Descriptor>> port_senders_;  // by source port; empty until one is tried
   Destination train_to_;                                 // these two are of the last message queued
