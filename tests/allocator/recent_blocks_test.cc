@@ -20,6 +20,7 @@ constexpr size_t kMoreThanAShelf = 40;     // blocks
 // Through pointers, or the compiler would leave out a new that is only deleted.
 void* (*volatile take)(size_t) = ::operator new;
 void (*volatile give)(void*) = ::operator delete;
+void (*volatile give_sized)(void*, size_t) = ::operator delete;
 
 TEST(ARecentBlock, IsTheNextToBeHandedOut) {
   void* first = take(100);
@@ -45,6 +46,18 @@ TEST(ARecentBlock, IsLargeEnoughAlignedAndHandedOutOnceWhicheverNewMadeIt) {
     }
   }
   for (void* block : blocks) give(block);
+}
+
+TEST(ARecentBlock, ThatWasDeletedWithItsSizeIsLargeEnoughForItsNextUse) {
+  for (size_t freed = 0; freed < kBeyondTheShelves; ++freed) {
+    for (size_t wanted = freed; wanted < freed + 80; ++wanted) {
+      give_sized(wanted % 2 == 0 ? take(freed) : ::operator new(freed, std::nothrow), freed);
+      void* block = take(wanted);
+      ASSERT_GE(mi_usable_size(block), wanted) << freed;
+      mi_free(block);
+    }
+  }
+  give_sized(nullptr, 100);
 }
 
 TEST(ABlockThatCannotBeHad, ThrowsOrIsNull) {
