@@ -98,7 +98,8 @@ WideMac::Value WideMac::operator()(Bytes bytes) const {
 }
 
 uint64_t LongMac::operator()(Bytes bytes) const {
-  const highwayhash::HHKey key{key_[0], key_[1], key_[2], key_[3]};
+  // A copy would be read back in one piece, which must wait for all earlier writes.
+  const auto& key = *reinterpret_cast<const highwayhash::HHKey*>(key_.data());
   // The library's own choice of instructions takes AVX2 where that is switched off, and slows a short input by a fifth.
   uint64_t value = 0;
   if (__builtin_cpu_supports("avx2")) {

@@ -22,6 +22,9 @@ class Router::Parts::Seam final : Insider {
 
   bool on_control_in(RouterId from, pb::Control& message) { return stage_.on_control_in(*this, from, message); }
 
+  // Before each batch of input.
+  void arm() { parts_.worker.forwarder.hook_transit(stage_.is_armed()); }
+
   void poll() {
     if (sweeps_.due(parts_.clock.now())) onward_metadata_[1] = std::exchange(onward_metadata_[0], {});
     stage_.on_poll(*this, parts_.clock.now());
@@ -32,7 +35,6 @@ class Router::Parts::Seam final : Insider {
 
  private:
   bool on_transit(const wire::Packet& packet, wire::FrameMetadata metadata) {
-    if (!stage_.is_armed()) return true;
     metadata.add_date(0);
     if (!metadata.are_plain()) onward_metadata_[0][std::string(as_text(packet.header.bytes))] = metadata;
     return stage_.on_transit(*this, packet);

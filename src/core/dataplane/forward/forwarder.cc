@@ -240,7 +240,7 @@ void Forwarder::on_packet(RouterId from, const wire::Packet& packet, Place& plac
   if (!log(from, packet, place, place.known ? &place.known->prints : nullptr)) return;
   if (!has_room) return drop(packet, place.metadata, Drop::kTooManySegments, Fate::kUnroutable);
   if (position + 1 == route.size()) return arrive(packet, place);
-  if (hooks_.on_transit && !hooks_.on_transit(packet, place.metadata)) return counters_.count(Drop::kTakenByStage);
+  if (is_transit_hooked_ && !hooks_.on_transit(packet, place.metadata)) return counters_.count(Drop::kTakenByStage);
   pass_on(packet, place);
 }
 

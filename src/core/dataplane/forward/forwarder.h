@@ -45,6 +45,8 @@ class Forwarder {
             Deliver deliver);
 
   void set_hooks(Hooks hooks) { hooks_ = std::move(hooks); }
+  // Whether on_transit is called, which at first it is not.
+  void hook_transit(bool is_hooked) { is_transit_hooked_ = is_hooked; }
 
   void set_batch(Duration batch) { intake_ = Intake(batch); }
   count::Tallies& tallies() { return tallies_; }
@@ -154,6 +156,7 @@ class Forwarder {
   count::Tallies& tallies_;
   Counters& counters_;
   RouterId self_;
+  bool is_transit_hooked_ = false;
   boundary::Questions& questions_;
   boundary::PacketEvents& events_;
   Customers& customers_;

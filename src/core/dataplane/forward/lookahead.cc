@@ -61,9 +61,16 @@ void Forwarder::take(RouterId from, Frames& frames) {
     if (frame.is_cold_at_egress)
       context_.keys.prefetch_cipher(frame.packet->header.route.ingress(), self_, frame.packet->payload.size());
   };
-  pipeline(std::span(frames), find_entry, prefetch_keys, prefetch_cipher, [&](Frame& frame) {
+  const auto handle = [&](Frame& frame) {
     frame.packet ? on_packet(from, *frame.packet, frame.place) : on_report(from, frame.bytes);
-  });
+  };
+  const auto is_ours = [&](const Frame& frame) { return frame.packet && frame.packet->header.route.egress() == self_; };
+  if (std::ranges::any_of(frames, is_ours)) {
+    pipeline(std::span(frames), find_entry, prefetch_keys, prefetch_cipher, handle);
+  } else {  // transit has two steps, and a pipeline's branches would cost more than it saves
+    for (Frame& frame : frames) find_entry(frame);
+    for (Frame& frame : frames) handle(frame);
+  }
   if (questions_.watches_drains()) show_to_drains(frames);
   frames.clear();
 }

@@ -173,12 +173,12 @@ void Queue::make_room(size_t newest_load) {
   }
 }
 
-// `size` is with its marks.
+// `size` is with its marks. Room that stays unused costs no time, and a buffer that grows is copied.
 void Queue::commit(Bytes frame, size_t data_bytes, const wire::FrameMetadata& metadata, size_t size) {
   if (bytes_per_second_ > 0) credit_ -= static_cast<double>(size);
   sent_ += size;
   if (ready_.empty() || ready_.back().body().size() + size > buffer_bytes_) {
-    ready_.push_back({pool_->take(ready_.empty() ? last_buffer_bytes_ : buffer_bytes_)});
+    ready_.push_back({pool_->take(std::min(ready_.empty() ? 2 * last_buffer_bytes_ : SIZE_MAX, buffer_bytes_))});
     prefetch_room(ready_.back().bytes.data());
   }
   DatagramBuffer& buffer = ready_.back();
