@@ -11,6 +11,8 @@
 #include <thread>
 #include <utility>
 
+void operator delete(void* block, size_t bytes) noexcept;  // Clang 14 does not declare it
+
 namespace tallymesh {
 namespace {
 
