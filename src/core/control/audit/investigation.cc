@@ -147,12 +147,14 @@ void Investigation::resume() {
   for (const verdict::Exclusion* part : context_.ledger.excluded().on_parts_of(next.accused)) {
     if (part->verdict == verdict::Verdict::kAccused) next.epoch = std::min(next.epoch, part->epoch);
   }
-  const std::vector<routing::Tree> trees = ways_before(next);
+  const auto trees = ways_before(next);
   const std::set<RouterId> egresses = context_.counts->egresses();
   for (const RouterId egress : egresses) {
     std::vector<Route> routes;
-    for (const routing::Tree& tree : trees)
-      std::ranges::move(tree.routes_to(egress, limits::kMostWays), std::back_inserter(routes));
+    for (const auto& [tree, avoid] : trees) {
+      for (const Route& route : tree.routes_to(egress, limits::kMostWays))
+        routes.push_back(table_.on_rail(route, avoid).value_or(route));
+    }
     for (const Route& route : routes) {
       auto first = position_in(route, next.accused);
       if (!first) first = position_in(route, reversed(next.accused));
@@ -165,15 +167,15 @@ void Investigation::resume() {
 }
 
 // The shortest, and those round the suspects that no accusation shows. The disk remembers these.
-std::vector<routing::Tree> Investigation::ways_before(const Inherited& accusation) const {
+std::vector<std::pair<routing::Tree, routing::Avoid>> Investigation::ways_before(const Inherited& accusation) const {
   routing::Avoid avoid;
   avoid.add(verdict::ExcludedSet(context_.ledger.records(), context_.ledger.f(),
                                  accusation.epoch - std::min<Epoch>(accusation.epoch, 1)));
-  std::vector<routing::Tree> trees{table_.tree(avoid)};
+  std::vector trees{std::pair(table_.tree(avoid), avoid)};
   std::set<RouterId> others = table_.suspects();
   std::erase_if(others, [&](RouterId router) { return context_.ledger.excluded().is_in_accusation(router); });
   for (const RouterId router : others) avoid.add(router, routing::kSuspect);
-  if (!others.empty()) trees.push_back(table_.tree(avoid));
+  if (!others.empty()) trees.emplace_back(table_.tree(avoid), avoid);
   return trees;
 }
 

@@ -108,7 +108,7 @@ class Investigation final : public count::DamageListener {
   Case& case_of(const Route& route);
   void forget_cases();
   void react(const Route& route, Case& known, std::optional<size_t> hop, std::string_view why);
-  std::vector<routing::Tree> ways_before(const Inherited& accusation) const;
+  std::vector<std::pair<routing::Tree, routing::Avoid>> ways_before(const Inherited& accusation) const;
   size_t reach() const;
   std::vector<RouterId> suspects_near(const Route& route, size_t hop) const;
   void on_question(const TraceQueue::Question& question);

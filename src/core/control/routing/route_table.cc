@@ -72,6 +72,10 @@ Route RouteTable::search(RouterId from, RouterId to, const Avoid& avoid) const {
   return Tree(topology_, from, avoid, counters_, to).route_to(to);
 }
 
+std::optional<Route> RouteTable::on_rail(const Route& shortest, const Avoid& avoid) const {
+  return spreads_flows(topology_) ? std::nullopt : rails_.follow(topology_, shortest, avoid);
+}
+
 bool RouteTable::has_time() {
   if (periods_.due(clock_.now())) work_before_ = work();
   return !is_hurried_ || work() - work_before_ <= kWorkAtOnce;

@@ -5,9 +5,14 @@
 #include "base/pacing.h"
 #include "control/ledger/excluded_set.h"
 #include "control/routing/guide.h"
+#include "control/routing/rails.h"
 #include "control/routing/paths.h"
 
 namespace tallymesh::routing {
+
+// Whether the flows to one egress share equal routes. In a larger mesh that would take 4 kB for each egress, and more
+// tallies. There each ingress has one route to an egress, and the many routes share the load.
+inline bool spreads_flows(const Topology& topology) { return topology.size() <= 1000; }
 
 class RouteTable {
  public:
@@ -95,6 +100,9 @@ class RouteTable {
   uint64_t work() const { return counters_.get().routers_searched + walked_; }
 
   Route search(RouterId from, RouterId to, const Avoid& avoid) const;
+  // For customers' traffic, in place of a route that was found with `avoid`. Nothing if the mesh or the route has no
+  // rails.
+  std::optional<Route> on_rail(const Route& shortest, const Avoid& avoid) const;
   Tree tree(const Avoid& avoid) const { return {topology_, self_, avoid, counters_}; }
   const Topology& topology() const { return topology_; }
   const verdict::ExcludedSet& excluded() const { return excluded_; }
@@ -139,6 +147,7 @@ class RouteTable {
   bool has_heeded_dark_ = false;  // since the last change, so that routes must hear when it ends
   std::optional<Tree> round_dark_;
   mutable Guide guide_{self_};
+  mutable Rails rails_;
 
   bool is_hurried_ = true;  // a copy answers an operator, and leaves nothing for later
   uint64_t walked_ = 0;

@@ -204,12 +204,16 @@ Route FastReroute::find_backup(const Reroute& reroute) {
   const RouterId egress = reroute.route.back();
   Route backup;
   if (suspects_.has_any(egress)) {
-    if (searches_.take(clock_.now()))
-      backup = table_.search(reroute.route.front(), egress, with_silences(risks_for(egress)));
+    if (searches_.take(clock_.now())) {
+      const routing::Avoid avoid = with_silences(risks_for(egress));
+      backup = table_.search(reroute.route.front(), egress, avoid);
+      backup = table_.on_rail(backup, avoid).value_or(backup);
+    }
   } else if (tree_revision_ == table_.revision() || trees_.take(clock_.now())) {
     if (std::exchange(tree_revision_, table_.revision()) != table_.revision())
-      tree_ = table_.tree(with_silences(table_.common()));
+      tree_ = table_.tree(avoided_ = with_silences(table_.common()));
     backup = tree_.route_to(egress);
+    backup = table_.on_rail(backup, avoided_).value_or(backup);
   }
   const auto is_left = [&](const Reroute& one) { return clock_.now() < one.until && one.route == backup; };
   const bool is_silent = any_hop(backup, [&](RouterId a, RouterId b) { return Hop(a, b) == reroute.hop; });

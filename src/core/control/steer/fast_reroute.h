@@ -91,6 +91,7 @@ class FastReroute {
   std::map<Hop, Instant> silent_until_;
   std::set<RouterId> dark_;  // the routers of each site in which two were silent, at the latest notice
   routing::Tree tree_;
+  routing::Avoid avoided_;      // by that
   uint64_t tree_revision_ = 0;  // of the route table; 0 if there has been a new silence since
   TokenBucket trees_{10, 4};
   TokenBucket searches_{10, 8};  // for egresses that have suspects

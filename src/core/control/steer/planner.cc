@@ -32,10 +32,14 @@ std::vector<Route> Planner::primaries(RouterId egress, bool has_failed) {
   if (suspects_.has_any(egress)) {
     routing::Avoid avoid = strict(egress);
     if (has_failed) table_.add_dark_sites(avoid);
-    if (Route route = table_.search(self_, egress, avoid); !route.empty()) return {std::move(route)};
+    if (Route route = table_.search(self_, egress, avoid); !route.empty())
+      return {table_.on_rail(route, avoid).value_or(route)};
   }
   const routing::Topology& topology = table_.topology();
   const routing::Tree& tree = has_failed ? table_.shortest_after_failure(egress) : table_.shortest();
+  if (!routing::spreads_flows(topology)) {
+    if (auto route = table_.on_rail(tree.route_to(egress), table_.common())) return {std::move(*route)};
+  }
   std::vector<Route> primaries = tree.routes_to(egress, limits::kMostWays);
   if (primaries.size() < 2) return primaries;
   // Each route costs a tally, so links that never fill are not shared.
@@ -44,9 +48,7 @@ std::vector<Route> Planner::primaries(RouterId egress, bool has_failed) {
     return first.back() == 0 || capacities(topology, other) != first || risk(other) > risk(primaries[0]);
   };
   primaries.erase(std::remove_if(primaries.begin() + 1, primaries.end(), is_unlike), primaries.end());
-  // So many egresses spread the load by themselves. To spread each one's flows would take 4 kB, and more tallies.
-  constexpr size_t kMostRoutersToSpreadFlows = 1000;
-  if (topology.size() <= kMostRoutersToSpreadFlows) return primaries;
+  if (routing::spreads_flows(topology)) return primaries;
   const uint32_t mixed = (uint32_t{number(self_)} << 16 | number(egress)) * 0x9e37'79b9U >> 16;
   return {primaries[mixed % primaries.size()]};
 }
