@@ -65,6 +65,28 @@ TEST(AConvictedRouter, IsRefusedOnARouteThatWasInUseUntilThen) {
   EXPECT_EQ(run.drops("m4", "barred"), before + 1);
 }
 
+// Its conviction may then be so large that it is only offered, and the far ingress may not have heard of it yet.
+TEST(AConvictedRouter, IsRefusedLaterFarFromTheIngressWhereFIsHigh) {
+  for (const int f : {7, 8}) {
+    Arena arena = kQuiet;
+    arena.f = f;
+    RogueRun run("m3", arena);
+    const auto is_refused = [&] {
+      const uint64_t before = run.drops("m4", "barred");
+      run.act([](Scene& scene) {
+        scene.router.send_frame(id("m4"), seal_packet(scene, route({"m0", "m1", "m2", "m3", "m4", "m5", "m6"})));
+      });
+      run.wait(50ms);
+      return run.drops("m4", "barred") > before;
+    };
+    run.act(confess);
+    run.wait(500ms);
+    EXPECT_EQ(is_refused(), f == 7);
+    run.wait(450ms);
+    EXPECT_TRUE(is_refused());
+  }
+}
+
 TEST(AConvictedRouter, CannotFillLinksWithReportsInAnothersName) {
   RogueRun run("m3", kQuiet);
   run.act(confess);

@@ -201,14 +201,14 @@ class Gate final : public Stage {
 bool is_finding(const pb::Control& message) { return message.record().has_finding(); }
 bool is_conviction_poll_answer(const pb::Control& message) { return message.has_muster_answer(); }
 
-TEST(ALargeFinding, ComesOverFewOfARoutersLinks) {
+TEST(ALargeFinding, ComesOverOneOfARoutersLinks) {
   constexpr int kWatched = 10;
   size_t findings = 0;
   const auto stages = [&](const scenario::Plan&, RouterId id) {
     return number(id) >= kDenseRouters - kWatched ? std::make_unique<Gate>(is_finding, findings) : nullptr;
   };
   EXPECT_GE(routers_that_convict(Simulation(with_a_dropper(1), {.stages = stages}).finish()), kDenseRouters - 1);
-  EXPECT_LE(findings, 6 * kWatched);
+  EXPECT_LE(findings, 2 * kWatched);
 }
 
 TEST(AFindingOfSixAccusations, ComesOverUnderHalfOfARoutersLinksAndNeedsOnlyOneHonestNeighbor) {

@@ -10,11 +10,18 @@ Duration wait_at(size_t position, size_t routers) {
   return limits::kBarringGrace + step * static_cast<int64_t>(position);
 }
 
+// What a conviction takes beyond other news to cross so many links, if it is too large to be sent unasked.
+Duration offering_time(const count::Context& context, size_t links) {
+  constexpr Duration kForEachLink = 120ms;  // an offer, a request and the finding, each with a batch at both ends
+  const bool is_offered = context.self.certificate.max_compromised >= 8;
+  return is_offered ? std::min(kForEachLink * static_cast<int64_t>(links), limits::kLongestBarring / 2) : 0s;
+}
+
 // The news must reach a far ingress, which takes twice as long as its last packets do to come back. But no router
 // waits longer than the next.
-Duration wait_at_the_blame(const routing::Map& topology, std::span<const RouterId> route, size_t position) {
-  const Duration extra = routing::extra_time(topology, route.first(position + 1));
-  return std::min(limits::kBarringGrace + 3 * extra, wait_at(position, route.size()));
+Duration wait_at_the_blame(const count::Context& context, std::span<const RouterId> route, size_t position) {
+  const Duration extra = routing::extra_time(context.table.map, route.first(position + 1));
+  return std::min(limits::kBarringGrace + 3 * extra + offering_time(context, position), wait_at(position, route.size()));
 }
 
 }  // namespace
@@ -35,7 +42,7 @@ bool RouteFilter::refuses_report(const wire::RouteView& view, ClearedRoutes::AsO
   const Ruling ruling = check(view, 0, cleared);
   if (!ruling.is_enforced || ruling.objection != Drop::kBarred) return ruling.is_enforced;
   const Route route = view.copy();
-  const Duration wait = limits::kBarringGrace + 4 * routing::extra_time(context_.table.map, route);
+  const Duration wait = limits::kBarringGrace + 4 * routing::extra_time(context_.table.map, route) + offering_time(context_, route.size());
   return was_barred(route, wait) == Barred::kThroughout;
 }
 
@@ -49,7 +56,7 @@ RouteFilter::Ruling RouteFilter::rule_on(const Route& route, size_t position, st
   const bool is_at_the_blame = position > 0 && context_.table.verdicts.worst_in(std::span(route).subspan(
                                                    position - 1, 2)) >= verdict::Verdict::kAccused;
   const Duration wait =
-      is_at_the_blame ? wait_at_the_blame(context_.table.map, route, position) : wait_at(position, route.size());
+      is_at_the_blame ? wait_at_the_blame(context_, route, position) : wait_at(position, route.size());
   const bool is_enforced = !observes() && was_barred(route, wait) == Barred::kThroughout;
   // The router before this one gives no credit until it too has heard that a link was taken out.
   if (refusal == Drop::kBadRoute) {
