@@ -457,7 +457,7 @@ end
 local MESSAGES = {"inventory", "ledger_sent", "record", "advertisement", "certificate_request", "certificate", "trace",
                   "testimony", "record_request", [15] = "summary", [16] = "spent", [17] = "admissions",
                   [20] = "attestation", [21] = "proof", [50] = "only_offer", [51] = "advertisement_offers",
-                  [52] = "admission_offers", [53] = "attestations_wanted"}
+                  [52] = "admission_offers", [53] = "attestations_wanted", [57] = "backlog", [58] = "record_list"}
 
 local function show_message(reader, tree)
   local start, control = reader.at, protobuf(reader)

@@ -90,6 +90,7 @@ bool is_of_a_later_release(const pb::Control& message) {
 size_t largest_size(ControlKind kind) {
   switch (kind) {
     case pb::Control::kInventory:
+    case pb::Control::kRecordList:
     case pb::Control::kRecord:
       return limits::kLargestMessage;
     case pb::Control::kCertificate:

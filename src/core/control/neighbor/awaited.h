@@ -14,6 +14,7 @@ class Awaited {
   void on_session_opened() { answers_[pb::Control::kInventory] = 1; }
   void on_sent(wire::ControlKind kind) {
     if (kind == pb::Control::kTrace) ++answers_[pb::Control::kTestimony];
+    if (kind == pb::Control::kBacklog) answers_[pb::Control::kRecordList] = 1;
     if (kind == pb::Control::kCertificateRequest) ++answers_[pb::Control::kCertificate];
   }
   bool admits(wire::ControlKind kind) const { return !answers_.contains(kind) || answers_.at(kind) > 0; }
@@ -23,8 +24,10 @@ class Awaited {
   }
 
  private:
-  std::map<wire::ControlKind, uint64_t> answers_{
-      {pb::Control::kInventory, 0}, {pb::Control::kTestimony, 0}, {pb::Control::kCertificate, 0}};
+  std::map<wire::ControlKind, uint64_t> answers_{{pb::Control::kInventory, 0},
+                                                 {pb::Control::kRecordList, 0},
+                                                 {pb::Control::kTestimony, 0},
+                                                 {pb::Control::kCertificate, 0}};
 };
 
 }  // namespace tallymesh::link

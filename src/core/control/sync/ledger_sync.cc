@@ -13,22 +13,27 @@ constexpr int kMostListed = 120'000;  // in an inventory, which leaves room for 
 static_assert(kMostListed * sizeof(uint64_t) + (64 << 10) < limits::kLargestMessage);
 constexpr size_t kMostAwaited = 4096;  // of an inventory with more, none is remembered
 
-uint64_t hash_of(const Record& record, uint64_t salt = 0) {
-  return load<uint64_t>(crypto::sha256(as_bytes(fmt::format("{}@{}@{}", record.key, record.epoch, salt))).data());
-}
-
 Epoch next_due(const Clock& clock) { return Epochs::due_at(clock.epoch()) + 1; }
 
 }  // namespace
 
+uint64_t LedgerSync::hash_of(const Record& record, uint64_t salt) {
+  return load<uint64_t>(crypto::sha256(as_bytes(fmt::format("{}@{}@{}", record.key, record.epoch, salt))).data());
+}
+
 void LedgerSync::open(RouterId neighbor, pb::Inventory& inventory) {
   peers_[neighbor] = {};
-  inventory.set_salt(clock_.now().uptime().count());
+  list_records(inventory);
+  if (!links_.caught_up()) inventory.set_is_starting(true);
+}
+
+void LedgerSync::list_records(pb::Inventory& list) const {
+  list.set_salt(clock_.now().uptime().count());
   // What is left out may be sent again for nothing, but with an inventory that is too large no link would come up.
   const bool has_room = ledger_.records().size() <= kMostListed;
   for (const auto& [key, record] : ledger_.records()) {
-    if (has_room || (inventory.records_size() < kMostListed && !ledger_.is_moot(record)))
-      inventory.add_records(hash_of(record, inventory.salt()));
+    if (has_room || (list.records_size() < kMostListed && !ledger_.is_moot(record)))
+      list.add_records(hash_of(record, list.salt()));
   }
 }
 
@@ -41,6 +46,7 @@ bool LedgerSync::on_inventory(RouterId from, const pb::Inventory& inventory) {
   std::vector<uint64_t> theirs(inventory.records().begin(), inventory.records().end());
   std::ranges::sort(theirs);
   peer.salt = inventory.salt();
+  if (inventory.is_starting()) peer.turn = Turn::kMayAsk;
   if (theirs.size() <= kMostAwaited) peer.awaited.insert(theirs.begin(), theirs.end());
   for (const auto& [key, record] : ledger_.records()) {
     if (const uint64_t hash = hash_of(record, peer.salt); std::ranges::binary_search(theirs, hash)) {
@@ -61,6 +67,7 @@ void LedgerSync::on_ledger_sent(RouterId from, pb::Control::Standing standing) {
   const bool is_first = !std::exchange(peer.word, standing);
   if (standing != pb::Control::VOUCHES && peer.standing == pb::Control::VOUCHES) peer.standing = standing;
   if (standing != pb::Control::VOUCHES && standing_ == pb::Control::VOUCHES && !is_first) tell_standing(from, peer);
+  if (standing == pb::Control::VOUCHES && peer.turn == Turn::kMayAsk) peer.turn = Turn::kGoesAhead;
   peer.level_at = ledger_.last_ticket();
   any_owed_ = true;
 }
@@ -347,9 +354,11 @@ void LedgerSync::tell_standing(RouterId neighbor, Peer& peer) {
 
 void LedgerSync::serve(link::Neighbor& link, Peer& peer) {
   if (peer.owes_spent) tell_spent(link.neighbor(), peer);
+  if (peer.owes_list) tell_list(link.neighbor(), peer);
+  hold_back_if_large(link.neighbor(), peer);
   // Pardons first, or dead keys would count as witnesses, and void verdicts keep sound ones out. Only the inventory
   // shows which pardons are owed.
-  while (peer.has_sent_inventory && peer.is_owed_records() && link.has_room()) {
+  while (peer.has_sent_inventory && peer.turn != Turn::kWaiting && peer.is_owed_records() && link.has_room()) {
     if (peer.pieces.has_next()) {
       links_.send(link.neighbor(), peer.pieces.next());
       continue;
@@ -383,8 +392,9 @@ void LedgerSync::serve(link::Neighbor& link, Peer& peer) {
     peer.level_at.reset();
     peer.standing = peer.word.value_or(pb::Control::NO_HISTORY);
     link.on_synced();
+    if (first_fetch_ && first_fetch_->from == link.neighbor()) first_fetch_->until = clock_.now();
   }
-  any_owed_ |= peer.is_owed_records() || peer.owes_spent || peer.owes_end_mark || peer.level_at;
+  any_owed_ |= peer.is_owed_records() || peer.owes_spent || peer.owes_list || peer.owes_end_mark || peer.level_at;
 }
 
 }  // namespace tallymesh::verdict

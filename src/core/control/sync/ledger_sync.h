@@ -25,6 +25,11 @@ class LedgerSync {
   // False if the session has had one: each costs us all that we know.
   bool on_inventory(RouterId from, const pb::Inventory& inventory);
   void on_ledger_sent(RouterId from, pb::Control::Standing standing);
+  // As in pb::Control.
+  Rejection on_backlog(RouterId from);
+  Rejection on_record_list(RouterId from, const pb::Inventory& list);
+  // With its backlog, while another sends its own. Then it is not slow by its own fault.
+  bool keeps_a_neighbor_waiting() const;
   // Neighbours hear of it behind all the records that are here by now.
   void set_standing(pb::Control::Standing standing);
   // By its latest word in its latest session, once all that came before that word is durable here.
@@ -63,6 +68,12 @@ class LedgerSync {
   static constexpr double kRelaysAtOnce = limits::kSlots + limits::kComplaintSlots;
 
   enum class Form : uint8_t { kOffer, kAbridged, kWhole };
+  // Of this router with a large backlog, at a neighbour that is starting.
+  enum class Turn : uint8_t { kMayAsk, kWaiting, kGoesAhead };
+  struct FirstFetch {
+    RouterId from;
+    Instant until;
+  };
   struct Offer {
     Instant came;
     Epoch epoch;
@@ -76,6 +87,9 @@ class LedgerSync {
     std::set<uint64_t> awaited;             // in its inventory, under that salt, and not here yet
     uint64_t salt = 0;
     bool has_sent_inventory = false;
+    Turn turn = Turn::kGoesAhead;
+    bool has_told_backlog = false;
+    bool owes_list = false;
     bool owes_spent = true;
     bool owes_end_mark = false;
     std::optional<pb::Control::Standing> word;
@@ -107,6 +121,11 @@ class LedgerSync {
     uint64_t hash = 0;
   };
 
+  static uint64_t hash_of(const Record& record, uint64_t salt = 0);
+  void list_records(pb::Inventory& list) const;
+  void hold_back_if_large(RouterId neighbor, Peer& peer);
+  bool is_first_fetch_on() const;
+  void tell_list(RouterId neighbor, Peer& peer);
   const Abridged& abridge(const Record& record);
   Rejection on_piece(RouterId from, pb::Record& message);
   void note_holder(RouterId neighbor, const std::string& key, std::optional<Epoch> epoch);
@@ -133,6 +152,7 @@ class LedgerSync {
   Renew renew_;
   std::set<std::string> unannounced_;  // keys
   std::map<RouterId, Peer> peers_;
+  std::optional<FirstFetch> first_fetch_;  // once in a boot
   // Of the records that are on their way to the disk, with the epoch that each neighbour has.
   std::map<std::string, std::map<RouterId, Epoch>> holders_;
   std::set<std::string> late_;                // those of them that were late when they came

@@ -115,6 +115,10 @@ bool Readiness::has_every_certificate() const {
 
 // More than f neighbours include a correct one. With fewer it waits a little, and then makes do.
 bool Readiness::has_heard_enough() {
+  if (ledger_sync_.keeps_a_neighbor_waiting()) {
+    first_synced_.reset();  // the wait for it has yet to begin
+    return false;
+  }
   const size_t synced = links_.count_at_least(link::State::kHeld);
   if (synced > 0 && !first_synced_) first_synced_ = clock_.now();
   if (has_waiting_finding_ && !has_waited(limits::kDelta * 1s) && !has_every_certificate()) return false;

@@ -28,6 +28,7 @@ class Readiness {
         links_(links),
         timekeeper_(timekeeper),
         ledger_(ledger),
+        ledger_sync_(ledger_sync),
         epochs_(ledger.epochs()),
         topology_(topology),
         event_writer_(event_writer),
@@ -86,6 +87,7 @@ class Readiness {
   link::Neighbors& links_;
   link::Timekeeper& timekeeper_;
   verdict::Ledger& ledger_;
+  const verdict::LedgerSync& ledger_sync_;
   verdict::Epochs& epochs_;
   const routing::Topology& topology_;
   EventWriter& event_writer_;
