@@ -153,6 +153,7 @@ void expect_routes_wherever_unsuspected_routers_lead(bool has_gaps) {
       for (const Route& route : routes) ASSERT_EQ(segments.of(route), 0) << round;
       if (has_gaps && routers.of(RouterId{0}) > 0 && routers.of(RouterId{egress}) > 0) continue;
       const Route clean = unsuspected.route_to(RouterId{egress});
+      ASSERT_EQ(unsuspected.reaches(RouterId{egress}), !clean.empty());
       ASSERT_TRUE(clean.empty() || !routes.empty()) << round;
     }
   }
@@ -246,6 +247,7 @@ void expect_routes_that_fit_as_by_brute_force(size_t longest_segment) {
     for (const auto& [egress, route] : fitting) {
       ASSERT_EQ(price(route), best[number(egress)]) << round;
       const Route taken = found.route_to(egress);
+      ASSERT_EQ(found.reaches(egress), !taken.empty());
       ASSERT_EQ(taken.empty(), price(taken) == kBarred) << round;
       ASSERT_LE(taken.size(), wire::kMaxRoute) << round;
       ASSERT_EQ(std::set(taken.begin(), taken.end()).size(), taken.size()) << round;

@@ -73,11 +73,10 @@ void Investigation::on_link_failure(const Route& route, size_t hop) {
 bool Investigation::is_crash(const Failure& failure) const {
   const auto is_cut_off = [&](RouterId end) {
     const auto has_lasted = [&](const routing::Edge& link) {
-      return context_.topology.was_up_since(end, link.to, failure.when);
+      return link.up && context_.topology.was_up_since(end, link.to, failure.when);
     };
     // A neighbour that has no other way to us cannot say that its link is down.
-    return std::ranges::none_of(context_.topology.node(end).edges, has_lasted) ||
-           table_.shortest().route_to(end).empty();
+    return std::ranges::none_of(context_.topology.node(end).edges, has_lasted) || !table_.shortest().reaches(end);
   };
   // A router that pauses is given up late by neighbours whose dead time has grown.
   return context_.clock.now() - failure.when <= 3 * limits::kDeathKnown &&

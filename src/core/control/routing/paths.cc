@@ -187,6 +187,11 @@ Route Tree::route_to(RouterId egress) const {
   return better_.contains(egress) ? better_.at(egress) : best_for(egress).branch_to(egress);
 }
 
+bool Tree::reaches(RouterId egress) const {
+  if (better_.contains(egress)) return !better_.at(egress).empty();
+  return egress == source_ || best_for(egress).distance_to(egress) < kBarred;
+}
+
 // Each further route leaves an earlier one at a tie, and from there back to the source follows the tree.
 std::vector<Route> Tree::routes_to(RouterId egress, size_t most) const {
   if (is_too_far(egress)) return {};

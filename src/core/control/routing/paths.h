@@ -79,6 +79,8 @@ class Tree {
 
   // The best that fits in a route header. Empty if there is none.
   Route route_to(RouterId egress) const;
+  // Whether there is one, without the walk along it.
+  bool reaches(RouterId egress) const;
   // That route, and up to `most` in all that are just as cheap.
   std::vector<Route> routes_to(RouterId egress, size_t most) const;
   // Whether there are ways to it, but none that fits.
