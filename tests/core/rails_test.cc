@@ -29,7 +29,8 @@ class ALineOfSites : public testing::Test {
     for (int site = 0; site < kSites; ++site) {
       for (int rail = 0; rail < kCores; ++rail) {
         const uint32_t extra = rail == 0 ? 0 : 3;
-        for (int index = 0; index < kPerSite - kCores; ++index) link(core(site, rail), edge(site, index)) = {20 + extra};
+        for (int index = 0; index < kPerSite - kCores; ++index)
+          link(core(site, rail), edge(site, index)) = {20 + extra};
         for (int far = 0; far < kCores && site > 0; ++far) link(core(site, rail), core(site - 1, far)) = {100 + extra};
       }
     }

@@ -21,8 +21,9 @@ scenario::Scenario with_missed_convictions() {
   }
   std::string events = "{at_s: 1, for_s: 22, crash: [r12]},";
   for (size_t index = 0; index < kMissedConvictions; ++index) {
-    events += fmt::format("{{at_s: {}, attack: {{routers: [{{stream: s, hop: 1}}], action: drop, rate: 0.5, cover: lie}}}},",
-                          2 + 3 * index);
+    events +=
+        fmt::format("{{at_s: {}, attack: {{routers: [{{stream: s, hop: 1}}], action: drop, rate: 0.5, cover: lie}}}},",
+                    2 + 3 * index);
   }
   constexpr std::string_view kText = R"(
 duration_s: 28

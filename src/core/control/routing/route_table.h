@@ -5,8 +5,8 @@
 #include "base/pacing.h"
 #include "control/ledger/excluded_set.h"
 #include "control/routing/guide.h"
-#include "control/routing/rails.h"
 #include "control/routing/paths.h"
+#include "control/routing/rails.h"
 
 namespace tallymesh::routing {
 

@@ -12,7 +12,7 @@ namespace {
 constexpr size_t kLargeBacklog = 64 << 10;  // bytes. Less is not worth a round trip
 constexpr Duration kLongestFirstFetch = 2s;
 
-bool is_syncing(const link::Link* link) { return link && link->state() == link::State::kSyncing; }
+bool is_syncing(const link::Neighbor* link) { return link && link->state() == link::State::kSyncing; }
 
 }  // namespace
 

@@ -1,10 +1,10 @@
-// How large findings travel. With f = 20 one has 8 kB, and a router would get it once over each of its links, or three to
-// five times on feeds (neighbor/feeds.h). So only its key and epoch are sent. Unlike an advertisement it is asked for at
-// once, as epochs agree only if it crosses the mesh in time.
+// How large findings travel. With f = 20 one has 8 kB, and a router would get it once over each of its links, or three
+// to five times on feeds (neighbor/feeds.h). So only its key and epoch are sent. Unlike an advertisement it is asked
+// for at once, as epochs agree only if it crosses the mesh in time.
 //
 // That takes three crossings of each link, for which forward/route_filter.cc allows. So a finding of middling size goes
-// on feeds, and as few of those lead away from the author, also on other links, drawn by lot: of the many neighbours that
-// learn of it together, nearly always one sends it unasked.
+// on feeds, and as few of those lead away from the author, also on other links, drawn by lot: of the many neighbours
+// that learn of it together, nearly always one sends it unasked.
 //
 // Two routers may prove the same thing at once from different accusations. Each router keeps the finding that comes
 // first and refuses its rival, so a rival is only offered to one that has offered its own, and is not asked for.
@@ -40,11 +40,11 @@ bool has_standing_rival(const Ledger& ledger, const std::string& key, Epoch epoc
 }  // namespace
 
 LedgerSync::Form LedgerSync::form_for(RouterId neighbor, const Record& record) const {
-  if (record.is_large() || !rivals_among(peers_.at(neighbor).offers, record.key, record.epoch).empty()) return Form::kOffer;
+  if (record.is_large() || !rivals_among(peers_.at(neighbor).offers, record.key, record.epoch).empty())
+    return Form::kOffer;
   const size_t accusations = record.grounds->size();
   if (accusations <= kAccusationsPerLink || links_.feeds().is_fed(neighbor)) return Form::kAbridged;
-  return links_.random().below(accusations) < kAccusationsPerLink ? Form::kAbridged
-                                                                                        : Form::kOffer;
+  return links_.random().below(accusations) < kAccusationsPerLink ? Form::kAbridged : Form::kOffer;
 }
 
 void LedgerSync::send_offer(RouterId neighbor, const Record& record) {

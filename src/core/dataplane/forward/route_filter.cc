@@ -21,7 +21,8 @@ Duration offering_time(const count::Context& context, size_t links) {
 // waits longer than the next.
 Duration wait_at_the_blame(const count::Context& context, std::span<const RouterId> route, size_t position) {
   const Duration extra = routing::extra_time(context.table.map, route.first(position + 1));
-  return std::min(limits::kBarringGrace + 3 * extra + offering_time(context, position), wait_at(position, route.size()));
+  return std::min(limits::kBarringGrace + 3 * extra + offering_time(context, position),
+                  wait_at(position, route.size()));
 }
 
 }  // namespace
@@ -42,7 +43,8 @@ bool RouteFilter::refuses_report(const wire::RouteView& view, ClearedRoutes::AsO
   const Ruling ruling = check(view, 0, cleared);
   if (!ruling.is_enforced || ruling.objection != Drop::kBarred) return ruling.is_enforced;
   const Route route = view.copy();
-  const Duration wait = limits::kBarringGrace + 4 * routing::extra_time(context_.table.map, route) + offering_time(context_, route.size());
+  const Duration wait = limits::kBarringGrace + 4 * routing::extra_time(context_.table.map, route) +
+                        offering_time(context_, route.size());
   return was_barred(route, wait) == Barred::kThroughout;
 }
 
