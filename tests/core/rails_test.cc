@@ -54,7 +54,9 @@ class ALineOfSites : public testing::Test {
   }
 
   static double share_of(const Routes& routes, const Route& part) {
-    const auto passes = [&](const Route& route) { return !std::ranges::search(route, part).empty(); };
+    const auto passes = [&](const Route& route) {
+      return std::search(route.begin(), route.end(), part.begin(), part.end()) != route.end();
+    };
     return static_cast<double>(std::ranges::count_if(routes, passes)) / static_cast<double>(routes.size());
   }
 
