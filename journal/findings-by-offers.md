@@ -34,3 +34,32 @@ So a router does not ask for a finding while it holds a rival that stands and co
 | after | 89 | 68 | 76 | the same, seed by seed |
 
 On no seed does the first, the median or the last router convict later. The two rules were not measured apart. A neighbour that sent its rival unasked, or was the first to offer it, may still be sent ours.
+
+## Offers again
+
+**Why they lost packets.** The router behind a convict refuses packets 0.25 s after it hears, and allowed for distance only on routes of over 16 routers. An offered finding crosses each link three times, which takes some 0.1 s in the rig.
+So with `f` of 8 or more that router waits 0.12 s longer for each link since the packet's ingress, and so do reports. No router waits longer than the next, as before. Large findings are only offered again, and the patch is in.
+
+| in the rig, with [rails](rails.md); one run each | records while the sites are dark, kB a router | refused as barred, percent-seconds |
+|---|---|---|
+| 1,120 routers at 1,000 packets/s, feeds | 416 | 8.0 |
+| offers | 200 | 11.5 |
+| 3,200 at 2,000, offers and the wait | 158 | 0.3 |
+
+The wait was not measured by itself at 1,120 routers. At 3,200 many convictions came after the sites had returned, and the whole run refused under 1 percent-second.
+
+**The cost.** With such an `f`, a convict can send in another's name for up to 5 s longer, if it makes up a long route. And a conviction reaches the last router later, by 0.4 s at 640 routers. Its first accusation is sent on every link as ever.
+
+## A returning router fetches the ledger once
+
+A neighbour that owes a starting router 64 KiB or more says `backlog` and waits. The router lets the first go ahead, and then sends the others a fresh list of its records. The inventory is as it was, so drains and the map do not wait, and a neighbour's end mark still follows all that it owes.
+Holding the whole inventory back would have added a round trip to every start of every mesh.
+
+| records in the two seconds of the return, kB a router | |
+|---|---|
+| 3,200 routers before; after. Both include records of new verdicts | 183; 60 |
+| 1,120 routers, with a first version that gained nothing | 153 |
+
+**That version's list was empty,** as a starting router keeps findings waiting outside its ledger. The list has those too.
+
+**The cost.** If the first neighbour sends nothing, the start takes 2 s longer. If it says at once that it has sent all, the others all send theirs, as they used to. The router does not call itself caught up while it keeps a neighbour waiting.

@@ -5,7 +5,7 @@
 
 **How it showed.** In [four runs on 200 virtual machines](../continent-hosts.md), at b5e901eb. It has not been run since.
 
-**Cause.** Not profiled. The large ingresses' path searches are suspected.
+**Cause.** In [a simulator that charges real CPU time](../measured-cpu.md), it was the large ingresses' [path searches](../searches.md), and hubs that carried 60 times the mean. With [rails](../rails.md) that simulator delivers all that can arrive.
 
 **Test.** None, and it was not reproduced: the run takes some 600 cores, and the simulator held on the same seeds.
 What routers that are short of CPU do in a small mesh is shown by the tests of [collapse-at-640](collapse-at-640.md).
