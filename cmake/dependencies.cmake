@@ -5,6 +5,12 @@ find_package(absl REQUIRED)
 find_package(fmt REQUIRED)
 find_package(Protobuf REQUIRED)
 pkg_check_modules(sodium REQUIRED IMPORTED_TARGET libsodium)
+pkg_check_modules(nettle REQUIRED IMPORTED_TARGET nettle) # On x86-64 only for a test: see crypto/portable.h.
+if(CMAKE_SYSTEM_PROCESSOR STREQUAL x86_64)
+  set(gcm_library IPSec_MB)
+else()
+  set(gcm_library PkgConfig::nettle)
+endif()
 
 find_package(CLI11 REQUIRED)
 find_library(MIMALLOC mimalloc REQUIRED)

@@ -43,7 +43,7 @@ function(tallymesh_test folder)
   endif()
 endfunction()
 
-tallymesh_test(core tallymesh_router tallymesh_operator)
+tallymesh_test(core tallymesh_router tallymesh_operator PkgConfig::nettle)
 tallymesh_test(operator tallymesh_operator)
 tallymesh_test(daemon tallymesh_daemon THREADS *)
 tallymesh_test(topology tallymesh_topology)

@@ -1,4 +1,7 @@
+// For x86-64. Other processors have fast_portable.cc.
 #include "crypto/fast.h"
+
+#ifdef __x86_64__
 
 #include <highwayhash/highwayhash_target.h>
 #include <intel-ipsec-mb.h>
@@ -85,18 +88,6 @@ UniversalHash::Value UniversalHash::operator()(Bytes bytes, Value before) const 
   return before;
 }
 
-uint64_t ShortMac::operator()(Bytes bytes) const {
-  std::array<uint8_t, crypto_shorthash_BYTES> tag;
-  crypto_shorthash(tag.data(), bytes.data(), bytes.size(), key_.data());
-  return load<uint64_t>(tag.data());
-}
-
-WideMac::Value WideMac::operator()(Bytes bytes) const {
-  Value tag;
-  crypto_shorthash_siphashx24(tag.data(), bytes.data(), bytes.size(), key_.data());
-  return tag;
-}
-
 uint64_t LongMac::operator()(Bytes bytes) const {
   // A copy would be read back in one piece, which must wait for all earlier writes.
   const auto& key = *reinterpret_cast<const highwayhash::HHKey*>(key_.data());
@@ -136,10 +127,6 @@ void Gcm::prefetch(size_t bytes) const {
   prefetch_powers(*key_, bytes);
 }
 
-bool same(Bytes a, Bytes b) {
-  if (a.size() != b.size()) return false;
-  if (a.size() != sizeof(Gcm::Tag)) return sodium_memcmp(a.data(), b.data(), a.size()) == 0;  // goes byte by byte
-  return ((load<uint64_t>(a.data()) ^ load<uint64_t>(b.data())) | (load<uint32_t>(&a[8]) ^ load<uint32_t>(&b[8]))) == 0;
-}
-
 }  // namespace tallymesh::crypto
+
+#endif

@@ -1,4 +1,5 @@
 // The symmetric primitives on a packet's path, from intel-ipsec-mb (GHASH, GCM), libsodium (SipHash) and HighwayHash.
+// Processors other than x86-64 have crypto/portable.h for the first.
 #pragma once
 
 #include <algorithm>

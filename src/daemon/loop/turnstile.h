@@ -1,8 +1,6 @@
 // Lets threads through one at a time, in the order of their tickets.
 #pragma once
 
-#include <immintrin.h>
-
 #include <atomic>
 #include <chrono>
 
@@ -17,7 +15,13 @@ inline thread_local Nanoseconds time_spun{};
 // core for milliseconds, and the whole crew waiting.
 inline Nanoseconds spin() {
   const auto began = std::chrono::steady_clock::now();
-  for (int pauses = 0; pauses < 4; ++pauses) _mm_pause();
+  for (int pauses = 0; pauses < 4; ++pauses) {
+#ifdef __x86_64__
+    __builtin_ia32_pause();
+#else
+    asm volatile("isb");  // arm64's `yield` takes no time on most cores
+#endif
+  }
   const auto took = std::min<Nanoseconds>(std::chrono::steady_clock::now() - began, std::chrono::microseconds(5));
   time_spun += took;
   return took;
