@@ -106,7 +106,7 @@ TEST_F(ADoubtedQueue, GetsNoMoreCopiesOfABystanderThanOfAVictimAndIsClearedNoSoo
     const count::Outcome outcome = next(false, kBystander);
     if (!trials_.route_of_copy(primary_.back(), kBystander, 0, 400)) continue;
     ++copies_;
-    if (trials_.on_copy(primary_, outcome, /*spares_others=*/true)) break;
+    if (trials_.on_copy(primary_, outcome)) break;
   }
   EXPECT_EQ(clock_.now() - start, 20s);
   EXPECT_EQ(copies_, 4s / 5ms + 1);

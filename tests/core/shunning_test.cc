@@ -216,6 +216,7 @@ TEST(ASuspectThatWasInsideALossySegment, GetsItsVictimBackOnlyIfThatNeedsIt) {
     return mesh.share_through(0, 9, 1);
   };
   EXPECT_EQ(share_after(23h), 0);
+  mesh.steering(2).set_observe_only(true);  // or it would make room, and the victim need not go back
   mesh.offer(2, 9, 150);
   EXPECT_GT(share_after(0s), 0);
   mesh.offer(2, 9, 0);

@@ -23,7 +23,7 @@ bool Steering::is_drowning(const Bucket& bucket) const {
 // back to what worked.
 bool Steering::must_split(const Bucket& bucket, const Route& best, const Route& primary) {
   if (planner_.fits_nowhere(bucket, best)) return true;
-  return is_large(table_.topology()) && bucket.was_split(clock_.now()) && bucket.bps > planner_.most_bps(bucket) &&
+  return bucket.was_split(clock_.now()) && bucket.bps > planner_.most_bps(bucket) &&
          bucket.loss.lasting(clock_.now()) > kWholeLoss && !planner_.is_better(best, bucket, primary);
 }
 

@@ -222,15 +222,14 @@ bool Planner::fits_nowhere(const Bucket& bucket, const Route& best) {
   const double overflow = prices_.overflow(best, bucket.bps, bucket.route);
   const double loss = bucket.loss.lasting(clock_.now());
   const double recent = bucket.loss.recent(clock_.now());
-  // Among many ways, one router's stall is not worth a flow's order.
-  const bool is_passing =
-      is_large(table_.topology()) && loss < limits::kHeavyLoss && 2 * prices_.latest_overflow(bucket.route) < recent;
+  // One router's stall is not worth a flow's order.
+  const bool is_passing = loss < limits::kHeavyLoss && 2 * prices_.latest_overflow(bucket.route) < recent;
   if (recent >= limits::kHeavyLoss && !is_passing) return overflow > limits::kHeavyLoss;
   // A victim must not lose more for its rescue than its attacker took.
   if (bucket.is_rescued && std::min(overflow, loss) > 2 * limits::kClaimedLoss) return true;
-  // Among many ways a guess will do, if the flow loses several times what a queue that is merely full drops.
-  const bool must_leave = public_risk(best) < public_risk(bucket.route) || suspects_.is_sure_of(bucket.route) ||
-                          (is_large(table_.topology()) && loss > limits::kFullLoss);
+  // A guess will do, if the flow loses several times what a queue that is merely full drops.
+  const bool must_leave =
+      public_risk(best) < public_risk(bucket.route) || suspects_.is_sure_of(bucket.route) || loss > limits::kFullLoss;
   return must_leave && risk(best) < risk(bucket.route) && overflow > loss;
 }
 
@@ -319,10 +318,10 @@ bool Planner::has_way_round(RouterId router, RouterId egress) {
   return reached[number(egress)];
 }
 
-// In a large mesh each bucket that moves makes segments of its own, so fewer and larger ones do.
+// Each bucket that moves makes segments of its own, so fewer and larger ones do.
 double Planner::most_bps(const Bucket& bucket) const {
   constexpr double kCoarseShare = 0.25;  // still fits a link that is just too quiet for a note
-  const double share = is_large(table_.topology()) && !bucket.is_finest ? kCoarseShare : limits::kBucketShare;
+  const double share = bucket.is_finest ? limits::kBucketShare : kCoarseShare;
   return share * std::min(median_bps_, bucket.narrowest_bps);
 }
 

@@ -13,8 +13,7 @@ using Fate = count::Outcome::Fate;
 // Of a link that notes nothing.
 constexpr wire::OfferedLoad kQuiet{limits::kNotedLoad / 2, limits::kNotedLoad / 2};
 
-// Up to this load a link of a large mesh costs nothing, so that a detour is filled before the next one is opened. In a
-// small mesh, room for bursts is worth more.
+// Up to this load a link costs nothing, so that a detour is filled before the next one is opened.
 constexpr double kFreeLoad = 0.85;
 
 }  // namespace
@@ -42,9 +41,8 @@ double LossRate::sent(Instant now) const { return usual_.sent * faded(now - adde
 
 // Convex, so that several links with a little room are cheaper than one with none.
 double Prices::price_of(double load, double shortfall) const {
-  const double free_load = is_large(topology_) ? kFreeLoad : limits::kNotedLoad;
-  if (load <= free_load && shortfall == 0) return 0;
-  const double filled = std::max(0.0, load - free_load) / (limits::kFullLoad - free_load);
+  if (load <= kFreeLoad && shortfall == 0) return 0;
+  const double filled = std::max(0.0, load - kFreeLoad) / (limits::kFullLoad - kFreeLoad);
   const double delivered = (1 - shortfall) / std::max(1.0, load);
   return std::min(1.0, std::max(filled * filled, shortfall / limits::kFullLoss)) -
          limits::kFairness * std::log(delivered);

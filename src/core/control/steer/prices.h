@@ -37,9 +37,6 @@ class LossRate {
   Instant added_{};
 };
 
-// Then it has so many ways that the segments of those in use are a router's largest cost.
-inline bool is_large(const routing::Topology& mesh) { return mesh.size() > 64; }
-
 inline bool crosses(const Route& route, RouterId from, RouterId to) {
   return any_hop(route, [&](RouterId a, RouterId b) { return a == from && b == to; });
 }

@@ -19,9 +19,8 @@ constexpr double kLeastOverflow = 0.05;   // more than bursts explain
 constexpr double kStallsBurst = 0.15;     // the overflow that a link notes when a stall of 0.3 s ends
 // Of a bucket that is a small part of its link and of its ingress's traffic. A larger one may be a single victim, which
 // must stay until its dropper is known.
-constexpr double kHaste = 3;
-constexpr double kUrgency = 4;      // of a large flow with heavy loss
-constexpr double kCoarseHaste = 6;  // in a large mesh, whose buckets are fewer
+constexpr double kHaste = 6;
+constexpr double kUrgency = 4;  // of a large flow with heavy loss
 
 }  // namespace
 
@@ -134,7 +133,7 @@ bool Steering::may_stay(Bucket& bucket, const Route& primary, bool has_healed) {
 // The links of routers that return come up one by one, and the first cannot carry all that the shortest route will.
 // And a primary route that is wider than the way of each part of a flow may still be too thin for the whole.
 bool Steering::probes_first(const Route& primary, const Bucket& bucket) {
-  if (!is_large(table_.topology()) || bucket.bps == 0) return false;
+  if (bucket.bps == 0) return false;
   const bool is_safe = planner_.is_as_safe(bucket.route, primary);
   if (bucket.bps > planner_.most_bps(bucket)) return is_safe || bucket.is_away;
   const double bps = routing::narrowest(table_.topology(), primary);
@@ -270,7 +269,7 @@ std::vector<Route> Steering::poll(bool is_lagging, bool is_cpu_scarce, bool is_a
   // What a shortage of CPU loses, a longer route would lose too, and each new route costs more of it.
   if (is_lagging) {
     std::erase_if(looks, [&](const Look& look) { return !overflows(bucket_of(look)); });
-  } else if (is_cpu_scarce && is_large(table_.topology())) {
+  } else if (is_cpu_scarce) {
     std::erase_if(looks, [&](const Look& look) { return loses_by_stalls(bucket_of(look)); });
   }
   if (is_amid_stalls) ration(looks);
@@ -306,7 +305,7 @@ bool Steering::loses_by_stalls(const Bucket& bucket) const {
 
 // By the latest load, since the usual one takes seconds to show what a verdict has displaced.
 bool Steering::is_swamped(const Bucket& bucket, double overflow) const {
-  return is_large(table_.topology()) && prices_.latest_overflow(bucket.route) > overflow;
+  return prices_.latest_overflow(bucket.route) > overflow;
 }
 
 void Steering::sweep() {
@@ -330,7 +329,7 @@ void Steering::tend(RouterId egress, std::vector<Look>& looks) {
   for (size_t index = 0; index < buckets.size(); ++index) {
     Bucket& bucket = buckets[index];
     if (bucket.is_split) buckets.try_to_join(clock_.now(), index, planner_.most_bps(bucket));
-    if (bucket.is_split && is_large(table_.topology())) prices_.on_parts(buckets.parts_of(index));
+    if (bucket.is_split) prices_.on_parts(buckets.parts_of(index));
     if (bucket.is_split && clock_.now() >= bucket.join_at) joins_.emplace_back(egress, index);
     if (bucket.bps == 0) {
       // Nothing can get out of order, so it needs no probe.
@@ -362,12 +361,10 @@ double Steering::wear_of(const Bucket& bucket, double pressure) const {
   if (pressure == 0) return toward_primary;
   if (is_drowning(bucket)) return toward_primary + kUrgency * std::sqrt(pressure);
   const double size = size_of(bucket);
-  const bool are_routes_costly = is_large(table_.topology());
-  const double loss = are_routes_costly ? bucket.loss.proven(clock_.now()) : pressure;
+  const double loss = bucket.loss.proven(clock_.now());
   const double weight = std::min(1.0, std::max(size, loss / limits::kHeavyLoss));
   const bool is_one_of_many = size <= 2;
-  const double haste = are_routes_costly ? kCoarseHaste : kHaste;
-  return toward_primary + (is_one_of_many ? haste : 1) * weight * weight * std::sqrt(pressure);
+  return toward_primary + (is_one_of_many ? kHaste : 1) * weight * weight * std::sqrt(pressure);
 }
 
 // From 1 on it is large, beside its link or beside all that this ingress sends.
@@ -380,7 +377,7 @@ double Steering::size_of(const Bucket& bucket) const {
 void Steering::rest(Bucket& bucket) {
   constexpr Duration kFirstRest = 2s;
   constexpr Duration kLongestRest = 1min;
-  if (!is_large(table_.topology()) || bucket.bps == 0) return;
+  if (bucket.bps == 0) return;
   const double times = std::min(std::exp2(bucket.vain_probes++) / size_of(bucket), 1.0 * kLongestRest / kFirstRest);
   bucket.rests_until = clock_.now() + std::chrono::round<Duration>(times * draw_patience() * kFirstRest);
 }
@@ -397,8 +394,7 @@ void Steering::look(const Look& look, std::vector<Route>& probes) {
   // Few buckets are so large, so they make no stampede. And it may take several probes to find room for one.
   if (is_large_and_loses(bucket) && !is_drowning(bucket)) bucket.patience /= kUrgency;
   if (found->empty()) return;
-  const bool is_part = is_large(table_.topology()) ? known.buckets.is_part(look.bucket) : bucket.is_split;
-  if (!known.buckets.can_divide() && !is_part && must_split(bucket, *found, primary))
+  if (!known.buckets.can_divide() && !known.buckets.is_part(look.bucket) && must_split(bucket, *found, primary))
     return known.buckets.split(clock_.now(), look.bucket);
   if (!planner_.is_better(*found, bucket, primary)) return;
   probe(bucket, *found, probes);

@@ -64,7 +64,7 @@ const Route* Trials::take_room(RouterId egress, CustomerId customer, uint32_t fl
 }
 
 // What other queues drop says nothing of this one, but copies must not add to an overload.
-std::optional<RouterId> Trials::on_copy(const Route& route, const count::Outcome& outcome, bool spares_others) {
+std::optional<RouterId> Trials::on_copy(const Route& route, const count::Outcome& outcome) {
   const auto found = running_.find(route.back());
   if (found == running_.end() || found->second.of.route != route) return std::nullopt;
   Trial& trial = found->second;
@@ -83,7 +83,7 @@ std::optional<RouterId> Trials::on_copy(const Route& route, const count::Outcome
   const auto suffice = [&](double copies) {
     return clock_.now() - trial.began >= (copies >= times * kLeastCopies ? times * kShortestTrial : trial.longest());
   };
-  if (spares_others && !trial.is_of_primary && suffice(passed)) trial.spared.insert(outcome.customer);
+  if (!trial.is_of_primary && suffice(passed)) trial.spared.insert(outcome.customer);
   if (!suffice(trial.passed)) return std::nullopt;
   end(route.back(), true);
   return route[position];

@@ -29,8 +29,8 @@ class Trials {
     return running_.empty() ? nullptr : take_room(egress, customer, flow, bytes);
   }
   // Returns the router that this copy has cleared for the route's egress.
-  // `spares_others`: a customer is copied no more once it would have cleared the router, had it been the victim.
-  std::optional<RouterId> on_copy(const Route& route, const count::Outcome& outcome, bool spares_others = false);
+  // A customer is copied no more once it would have cleared the router, had it been the victim.
+  std::optional<RouterId> on_copy(const Route& route, const count::Outcome& outcome);
   // Ends the trials on such routes, and clears nobody.
   void call_off(const std::function<bool(const Route&)>& is_closed);
   void forget_old();

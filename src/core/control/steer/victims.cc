@@ -11,8 +11,7 @@ void Steering::watch_for_victims(const Route& route, std::span<const count::Outc
   // No queue protects a convict's packets, so to drop them is no ground for a doubt.
   if (table_.excluded().is_convicted(self_.id())) return;
   if (claim && had_room_for(route, *claim)) {
-    // Large meshes have not been measured with it: see journal/bugs/loss-after-the-storm.md.
-    const bool seems_full = claim->is_shared && !claims_.has_rescued(route.back()) && !is_large(table_.topology());
+    const bool seems_full = claim->is_shared && !claims_.has_rescued(route.back());
     seems_full ? shun_queue(route, route[claim->position]) : doubt_queue(route, *claim, Suspects::Grounds::kOverflow);
   }
   const auto was_long = [&](const count::Outcome& loss) { return was_in_a_long_line(route, loss); };
@@ -55,7 +54,7 @@ void Steering::try_doubted_queues(const Route& detour) {
 
 void Steering::on_copy(const Route& route, const count::Outcome& outcome) {
   judge_copy(route, outcome);
-  const std::optional<RouterId> cleared = trials_.on_copy(route, outcome, is_large(table_.topology()));
+  const std::optional<RouterId> cleared = trials_.on_copy(route, outcome);
   if (!cleared) return;
   if (!suspects_.holds(route.back(), *cleared))
     shunned_.lift(route.back(), *cleared, clock_.now() + limits::kDetourTime);
