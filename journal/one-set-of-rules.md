@@ -1,6 +1,6 @@
 # One set of rules for all sizes
 
-**State:** done for steering. Five rules elsewhere still follow the mesh's size.
+**State:** done for steering. Four rules elsewhere still follow the mesh's size.
 
 ## The problem
 
@@ -30,5 +30,4 @@ Neither count shows a gain: a redraw moves both as much. No rule was measured by
 | short forms of reports and summaries | 64, by the certificate | not tried |
 | probes make no segments | the same | [forced on, it gave five failures where two are allowed](held-markers.md) |
 | reports come half as often | 256, likewise | it delays a thin route's alarm, which a small mesh need not pay for |
-| an ingress takes one of several equal routes | 1,000, by the highest id | memory. It should follow the number of egresses in use |
-| trunks are shared among a site's routers | see [its page](hubs.md) | |
+| an ingress takes one of several equal routes, and [shares trunks](rails.md) | 1,000, by the highest id | memory. It should follow the number of egresses in use |
