@@ -1,6 +1,8 @@
-// The files beside the ledger, which a disk may have spoiled: the count of commits, and the customers' counts.
+// The files beside the ledger, which a disk may have spoiled: the count of commits, the journal and the customers'
+// counts.
 #include "daemon/customers/customer_files.h"
 #include "daemon/store/commit_count.h"
+#include "daemon/store/journal.h"
 #include "folder.h"
 #include "fuzz.h"
 
@@ -15,6 +17,10 @@ void fuzz(Bytes input) {
   const Entries spares = count.read_spares();
   require(count.write(commits, spares) && count.read() == commits && count.read_spares() == spares,
           "the count and its spares survive being written over what was there");
+
+  const std::string text(as_text(input));
+  const std::array<std::string, 2> files = {text, Journal::blocks_of({1, 1}, {{"key", text}})};
+  require(!Journal::commits_after({}, files).empty(), "a commit survives whatever the other file holds");
 
   folder.put("customers-1.counts", input);
   const CustomerFiles::Answer answer = CustomerFiles(folder.path).read("a", 0, 1e12);

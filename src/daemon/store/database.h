@@ -10,6 +10,7 @@
 #include <string>
 
 #include "daemon/store/commit_count.h"
+#include "daemon/store/journal.h"
 #include "daemon/store/mark.h"
 #include "operator/files.h"
 
@@ -37,6 +38,11 @@ class Database {
   // All or none, and durable on return. An empty value erases. After an exception, call again with at least the
   // same changes. Without `tidies`, earlier blame stays in the log, beside its spare copies.
   void write(const Entries& changes, bool tidies = true);
+  // The same at the cost of one sync, in the journal, from which the next write() takes it. False if that cannot be
+  // used just now, and nothing was done.
+  bool write_ahead(const Entries& changes);
+  // After a write(), when nothing waits for the disk. It takes three syncs, if the journal is not yet usable.
+  void prepare_journal();
   // write() leaves this out, since a record waits for it at every hop. See CommitCount.
   void sync_count() const { count_.sync(); }
 
@@ -48,8 +54,10 @@ class Database {
   bool drop_if_damaged(const std::string& key, const std::string& sum);
   void salvage(const std::filesystem::path& file);
   Progress next_commit();
+  void replay_journal();
   void take_spares();
-  std::future<bool> keep_spares(const Entries& changes, bool tidies, bool is_new_log);
+  void remember(const Entries& changes);
+  std::future<bool> keep_spares(const Entries& changes, bool may_wait);
   void commit(const Entries& changes, bool tidies);
   void rebuild();
   void adopt_replacement();
@@ -63,7 +71,9 @@ class Database {
   Progress progress_;
   std::unique_ptr<Connection> connection_;
   Entries entries_;  // kept so that a file that is damaged or deleted under a running router loses nothing
-  Entries spares_;   // the blame that may be only in the log
+  std::optional<Journal> journal_;
+  Entries ahead_;   // the changes that only the journal has
+  Entries spares_;  // the blame that may be only in the log
   std::string damage_;
   bool has_failed_ = false;      // the last write
   asio::thread_pool syncer_{1};  // of the spare copies

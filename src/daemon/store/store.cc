@@ -20,6 +20,15 @@ constexpr Duration kSlowCommit = kPatience / 8;
 // Time in which the whole process stood still is not held against the disk.
 constexpr Duration kLongestTurn = 100ms;
 
+// What floods bring, so that all routers write it at once.
+bool is_flooded(const Entries::value_type& change) {
+  constexpr std::array<std::string_view, 4> kKinds = {"accusation/", "finding/", "slot/",
+                                                      verdict::Ledger::kAdmissionsKey};
+  return std::ranges::any_of(kKinds, [&](std::string_view kind) { return change.first.starts_with(kind); });
+}
+
+bool has_pulse(const Entries& changes) { return changes.contains(std::string(verdict::Ledger::kPulseKey)); }
+
 }  // namespace
 
 Store::Store(std::unique_ptr<Database> database, Callbacks callbacks, Mark* mark)
@@ -95,6 +104,7 @@ void Store::work(const std::stop_token& stop) {
     const std::string why = try_write(changes);
     why.empty() ? confirm(ticket) : callbacks_.on_failed(why);
     if (why.empty()) sync_count_with_pulse(changes);
+    if (why.empty() && !is_slow_) database_->prepare_journal();
     lock.lock();
     if (why.empty()) continue;
     waiting_.merge(changes);  // newer values stay
@@ -116,7 +126,9 @@ std::string Store::try_write(const Entries& changes) {
   if (failing_) return "database or disk is full";
   try {
     const auto began = std::chrono::steady_clock::now();
-    database_->write(changes, /*tidies=*/!is_slow_ && changes.contains(std::string(verdict::Ledger::kPulseKey)));
+    const bool is_ahead =
+        !has_pulse(changes) && std::ranges::any_of(changes, is_flooded) && database_->write_ahead(changes);
+    if (!is_ahead) database_->write(changes, /*tidies=*/!is_slow_ && has_pulse(changes));
     is_slow_ = std::chrono::steady_clock::now() - began > kSlowCommit;
     if (mark_) mark_->on_commit(database_->progress());
     return {};
