@@ -52,6 +52,21 @@ TEST_F(ATrace, FindsNothingWrongWithAPacketThatArrived) {
   EXPECT_THAT(chain_[0].verdicts(), IsEmpty());
 }
 
+TEST_F(ATrace, CostsItsAskerOnlyTheChecksOfTheContradictionThatItFinds) {
+  uint64_t checks = 0;
+  on_control_ = [&](RouterId from, RouterId to, pb::Control& message) {
+    if (to != RouterId{0} || !message.has_testimony()) return true;
+    const uint64_t before = crypto::work().verifications;
+    tracer_.on_testimony(from, message.testimony());
+    checks = crypto::work().verifications - before;
+    return false;
+  };
+  chain_.carry(frame_, 0, 2);
+  ask();
+  EXPECT_THAT(troubles_, ElementsAre(Trouble(2, true)));
+  EXPECT_LE(checks, 2 + 2);  // the ledger checks the accusation for itself
+}
+
 TEST_F(ATrace, AccusesTheLinkOnWhichAPacketVanished) {
   chain_.carry(frame_, 0, 2);
   ask();

@@ -210,16 +210,17 @@ bool Tracer::on_testimony(RouterId from, const pb::Testimony& testimony) {
   return true;
 }
 
-// A router on the way acts only on a contradiction, and the asker cuts the chain just where that one would have. Of a
-// long chain it checks only the contradiction, which stands whatever else is forged.
+// A contradiction stands whatever else is forged, and no router acts on anything else beside it. Without one, only the
+// asker acts.
 bool Tracer::must_check_all(const Open& open, size_t from) const {
   const auto is_forged = [&](const Statement& statement) {
     const size_t place = &statement - open.statements.data();
     return place >= from && !believe(statement.envelope, open.signers()[place]);
   };
-  return open.hop == 0 || std::ranges::any_of(contradictions_in(open.statements), [&](auto statements) {
-           return open.trail.size() <= routing::kShortRoute || std::ranges::any_of(statements, is_forged);
-         });
+  const auto contradictions = contradictions_in(open.statements);
+  if (contradictions.empty()) return open.hop == 0;
+  return std::ranges::any_of(contradictions,
+                             [&](auto statements) { return std::ranges::any_of(statements, is_forged); });
 }
 
 void Tracer::cut_at_first_forgery(Open& open, size_t from) {

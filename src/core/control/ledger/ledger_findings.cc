@@ -37,7 +37,8 @@ size_t Ledger::f_for(const Record& record) const {
 // A finding nearly always rests on the very accusations that are here already.
 bool Ledger::is_true(const Record& record) const {
   return record.is_true(self_.operator_key, f_for(record), certificates(), [this](const Record& ground) {
-    const Record* held = find(ground.key);
+    const auto gathered = gathered_.find(ground.key);
+    const Record* held = gathered == gathered_.end() ? find(ground.key) : &gathered->second.record;
     return held && held->message->accusation().SerializeAsString() == ground.message->accusation().SerializeAsString();
   });
 }
