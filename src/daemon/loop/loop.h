@@ -74,7 +74,8 @@ class Daemon::Loop final : private Host {
   void on_written(Instant began, Instant ended);
   void forward();
   void relay();
-  void relay_when_late();
+  bool has_read_a_record();
+  void relay_and_obey();
   void send_after(Departures* departures, absl::FunctionRef<void()> work);
   void report_sealed();
   void flush();

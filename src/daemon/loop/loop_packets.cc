@@ -21,7 +21,7 @@ Instant Daemon::Loop::turn() {
   const Instant last_read = now_;
   if (tun_) tables_->on_turn(read_clock(), tun_->reads());
   const bool socket_empty = read_socket();
-  if (config_.batch > 0us && now_ - last_read > limits::kBearableLag) relay_when_late();
+  if (config_.batch > 0us && (now_ - last_read > limits::kBearableLag || has_read_a_record())) relay_and_obey();
   if (tun_ && threads_ == 1) read_tun();
   // A lone packet finds the timers' code cold, so it does not wait for them. A lab's wires deliver only below.
   if (config_.batch == 0us && underlay_) forward();
@@ -66,7 +66,7 @@ bool Daemon::Loop::read_socket() {
     if (now_ - relayed < kPollPeriod) continue;
     // A router that is short of CPU may read for seconds, as datagrams come about as fast as it takes them.
     now_ - began < limits::kNoticeablePause ? socket_.flush()
-                                            : relay_when_late();  // the first sends the answers to probes
+                                            : relay_and_obey();  // the first sends the answers to probes
     relayed = now_;
   }
   return false;
@@ -154,9 +154,15 @@ void Daemon::Loop::relay() {
   send_after(nullptr, [this] { store_->write_together([this] { router_->relay(now_); }); });
 }
 
-// If a router is late for want of a shared core, the rest of its turn may take a second. So a record that has just come
-// is obeyed and passed on first, and others have the core while the disk works.
-void Daemon::Loop::relay_when_late() {
+bool Daemon::Loop::has_read_a_record() {
+  const uint64_t before = last_ticket_;
+  store_->write_together([this] { router_->read_control(now_); });
+  return last_ticket_ != before;
+}
+
+// A router that shares a core pays for the rest of its turn by waiting for the next, and in a flood for tenths of a
+// second. So a record that has just come is obeyed and passed on first, and others have the core while the disk works.
+void Daemon::Loop::relay_and_obey() {
   relay();
   if (config_.batch == 0us || !disk_waits_.has_room(now_)) return;
   const Instant began = read_clock();
