@@ -52,6 +52,7 @@ class AnInvestigationInAFullMesh : public AnInvestigation {
       all_up.set_up("\37");
       chain_.topology.install(chain_.clock.now(), certificate, all_up, {});
     }
+    chain_[0].auditor.copy_tester.examine(chain_.whole(), std::array{CustomerId{7}}, suspects(), 0, false);
   }
   std::set<RouterId> tested_after(Duration time) {
     chain_.wait(time);
@@ -64,7 +65,7 @@ class AnInvestigationInAFullMesh : public AnInvestigation {
 };
 
 TEST_F(AnInvestigationInAFullMesh, TestsTheAccusedFirstAndThenTheOtherSuspects) {
-  EXPECT_THAT(tested_after(100ms), testing::IsSubsetOf({RouterId{2}, RouterId{3}}));
+  EXPECT_THAT(tested_after(100ms), ElementsAre(RouterId{2}, RouterId{3}));
   EXPECT_THAT(tested_after(500ms), testing::IsSupersetOf({RouterId{1}, RouterId{4}}));
 }
 
