@@ -79,6 +79,7 @@ void Forwarder::admit(Offer& offer) {
   offer.egress = egress_for(offer.ip_header, offer.next_hops);
   if (!offer.egress) return refuse(offer.customer, Drop::kNoRoute, pb::Loss::NO_ROUTE);
   if (intake_.admits(context_.clock.now(), context_.links.overload().admitted_fraction())) return;
+  if (intake_.spares(context_.clock.now(), {*offer.egress, offer.customer})) return;
   refuse(offer.customer, Drop::kShed, pb::Loss::OVERLOAD);
   offer.egress.reset();
 }
@@ -105,6 +106,7 @@ void Forwarder::enter(const Offer& offer) {
   originate(questions_.route_for(offer.route, offer.bucket), packet, sender, &offer);
   sender.is_copy = true;
   questions_.for_each_copy(flow, packet.size(), [&](const Route& route, size_t length) {
+    intake_.on_copied(context_.clock.now(), {flow.egress, flow.customer});
     copy_.assign(packet.begin(), packet.end());
     copy_.resize(length);
     sender.length = static_cast<uint16_t>(length);
