@@ -158,6 +158,7 @@ void Database::read_or_salvage() {
 
 void Database::replay_journal() {
   std::vector<std::string> files;
+  files.reserve(Journal::kSuffixes.size());
   for (const auto* suffix : Journal::kSuffixes) files.push_back(read_anew(with_suffix(file_, suffix)).bytes);
   for (const auto& [progress, changes] : Journal::commits_after(progress_, files)) {
     const bool follows = progress.run == progress_.run && progress.commits == progress_.commits + 1;
