@@ -22,6 +22,13 @@ neighbors:
 sources:
   bergen: 192.0.2.1
 
+# The neighbours whose links are probed, to find a faulty box on the way. Each has its circuit's id, or "".
+probed_links:
+  tromso: X-4711
+
+# Probes a second in each circuit, as far as 1% of its capacity allows, and what they are spread over.
+probe: {pps: 200, source_ports: 64, sizes: [64, 64, 64, 1472], dscps: [0, 8, 10, 18, 26, 34, 46]}
+
 # The device for customers' packets. Leave it out on a router that only carries transit: it then needs no privilege.
 tun: tally0                  # restart
 

@@ -4,16 +4,27 @@
 #include <fmt/core.h>
 
 #include <CLI/CLI.hpp>
+#include <optional>
 
 namespace tallymesh::cli {
 
-// Takes "90s", "10m", "2h" or "7d".
+// Turns "90s", "10m", "2h" or "7d" into seconds.
+inline CLI::Validator duration_reader() {
+  const std::map<std::string, uint32_t> units{{"s", 1}, {"m", 60}, {"min", 60}, {"h", 3600}, {"d", 86400}};
+  return CLI::AsNumberWithUnit(units, CLI::AsNumberWithUnit::UNIT_REQUIRED).description("");
+}
+
 inline CLI::Option* add_duration(CLI::App& command, const std::string& name, uint32_t& seconds,
                                  const std::string& help) {
-  const std::map<std::string, uint32_t> units{{"s", 1}, {"m", 60}, {"min", 60}, {"h", 3600}, {"d", 86400}};
-  return command.add_option(name, seconds, help)
-      ->transform(CLI::AsNumberWithUnit(units, CLI::AsNumberWithUnit::UNIT_REQUIRED).description(""))
-      ->type_name("N{s,m,h,d}");
+  return command.add_option(name, seconds, help)->transform(duration_reader())->type_name("N{s,m,h,d}");
+}
+
+inline std::optional<uint32_t> seconds_in(std::string text) try {
+  uint32_t seconds = 0;
+  const bool is_read = duration_reader()(text).empty() && CLI::detail::lexical_cast(text, seconds);
+  return is_read ? std::optional(seconds) : std::nullopt;
+} catch (const CLI::ValidationError&) {
+  return std::nullopt;
 }
 
 inline std::string duration_text(uint32_t seconds) {

@@ -26,6 +26,15 @@ Json to_json(const ProcessStatus& process) {
   for (const auto& [neighbor, kind, detail] : process.underlay) {
     underlay.push_back({{"neighbor", neighbor}, {"kind", kind}, {"detail", detail}});
   }
+  Json probes = Json::array();
+  for (const ProbedCircuit& one : process.probes) {
+    probes.push_back({{"neighbor", one.neighbor},
+                      {"pps", one.pps},
+                      {"sent", one.sent},
+                      {"lost", one.lost},
+                      {"void_rounds", one.void_rounds},
+                      {"losing_at", one.losing_at ? Json(*one.losing_at) : Json()}});
+  }
   return {{"pid", ::getpid()},
           {"cpu_s", process.cpu_s},
           {"threads", process.threads},
@@ -37,6 +46,7 @@ Json to_json(const ProcessStatus& process) {
           {"kernel_routes", process.kernel_routes},
           {"route_resyncs", process.route_resyncs},
           {"underlay", underlay},
+          {"probes", probes},
           {"alarms", process.alarms},
           {"disk_failing", process.disk_failing},
           {"reload_failed", process.reload_failed}};

@@ -8,8 +8,19 @@ namespace tallymesh {
 
 struct UnderlayFault {
   std::string neighbor;
-  std::string kind;  // "mtu", "rate", "loss", "loop", "offload" or "unguarded"; or "delay", which is only shown
+  std::string
+      kind;  // "mtu", "rate", "loss", "loop", "offload", "unguarded" or "probes"; or "delay", which is only shown
   std::string detail;
+};
+
+// What this router's probes say of the way to a neighbour.
+struct ProbedCircuit {
+  std::string neighbor;  // by circuit_name()
+  double pps = 0;
+  uint64_t sent = 0;  // in the rounds that both ends have signed
+  uint64_t lost = 0;
+  uint64_t void_rounds = 0;
+  std::optional<std::string> losing_at;  // while it has a fault: the hops, if any stand out
 };
 
 struct ProcessStatus {
@@ -23,6 +34,7 @@ struct ProcessStatus {
   uint64_t kernel_routes = 0;  // prefixes copied from the kernel's table
   uint64_t route_resyncs = 0;  // times that the whole table was read, the first included
   std::vector<UnderlayFault> underlay;
+  std::vector<ProbedCircuit> probes;
   uint64_t alarms = 0;
   bool disk_failing = false;
   bool reload_failed = false;  // the last one

@@ -4,6 +4,7 @@
 #include <filesystem>
 #include <map>
 
+#include "control/probe/plan.h"
 #include "operator/endpoint.h"
 #include "operator/yaml.h"
 #include "router/config.h"
@@ -19,6 +20,11 @@ struct DaemonConfig {
   std::map<std::string, Endpoint> neighbors;  // one for each circuit of the certificate, by circuit_name()
   // By the same names: the address to send from while the host has it, if `listen` is every address.
   std::map<std::string, wire::Address> sources;
+  // The neighbours whose links are probed, each with its circuit's id if it has one. That finds a box on the way that
+  // drops 0.5%. Off, because each link then takes about 1.5% of a core. `tally keygen` turns it on for a mesh that has
+  // no customers, and for links that ask for it: those that cross others' boxes. See journal/link-probes.md.
+  std::map<std::string, std::string> probed_links;
+  probe::Plan probe;
 
   std::string tun;                   // the device's name; empty for a router without customers of its own
   std::vector<wire::Prefix> routes;  // what the kernel is told to send into that device

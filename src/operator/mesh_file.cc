@@ -10,6 +10,7 @@
 #include "operator/mesh_routes.h"
 
 #include "operator/circuits.h"
+#include "operator/probe_settings.h"
 
 namespace tallymesh {
 namespace {
@@ -53,6 +54,8 @@ class MeshReader {
   explicit MeshReader(const Yaml& root) : shared_{shared_terms(root["protocol"]), shared_config(root)} {
     for (const Yaml& router : root["routers"].items()) add_router(router);
     if (routers_.empty()) root["routers"].fail("list the routers under 'routers', each with a name and an address");
+    is_pilot_ = certified_.empty() &&
+                std::ranges::all_of(routers_, [](const MeshRouter& one) { return one.config.tun.empty(); });
     for (const Yaml& link : root["links"].items()) add_link(link);
     for (size_t i = 0; const Yaml& entry : root["routers"].items()) {
       routers_[i].names_datagram_bytes = root["settings"]["datagram_bytes"] || entry["settings"]["datagram_bytes"];
@@ -133,7 +136,8 @@ class MeshReader {
 
   // `delay_ms` is for rehearsals: a real link is measured.
   void add_link(const Yaml& entry) {
-    entry.allow_keys({"ends", "addresses", "cost", "capacity_mbps", "delay_ms", "circuits", "source_ports"});
+    entry.allow_keys(
+        {"ends", "addresses", "cost", "capacity_mbps", "delay_ms", "circuits", "source_ports", "probe", "circuit_id"});
     const auto ends = entry["ends"].items();
     if (ends.size() != 2 || ends[0].text() == ends[1].text()) entry["ends"].fail("'ends' must name two routers");
     const std::vector<wire::Circuit> circuits = read_circuits(entry);
@@ -147,6 +151,18 @@ class MeshReader {
     }
     if (!entry["circuits"]) add_circuit(ends, entry, 0);
     for (size_t index = 0; const Yaml& circuit : entry["circuits"].items()) add_circuit(ends, circuit, index++);
+    add_probes(ends, entry);
+  }
+
+  // No box lies between two routers on one host's loopback.
+  void add_probes(const std::vector<Yaml>& ends, const Yaml& entry) {
+    const std::string id = read_circuit_id(entry["circuit_id"]);
+    for (const size_t far : {0, 1}) {
+      DaemonConfig& config = find(ends[1 - far]).config;
+      const std::string& name = find(ends[far]).terms.name;
+      if (entry["probe"].boolean_or(is_pilot_ && !is_loopback(config.neighbors.at(name).address)))
+        config.probed_links[name] = id;
+    }
   }
 
   void add_circuit(const std::vector<Yaml>& ends, const Yaml& entry, size_t index) {
@@ -212,6 +228,7 @@ class MeshReader {
   std::map<std::string, Yaml> addresses_;       // by router, to point at
   std::map<std::string, wire::Address> inner_;  // by router: what its host has, if its address is a translated one
   std::set<std::string> multihomed_;
+  bool is_pilot_ = false;  // it carries no customers, so it has only probes to show
 };
 
 }  // namespace

@@ -11,7 +11,7 @@ ROOT = Path(__file__).parents[2]
 BIN = Path(os.environ.get("TALLYMESH_BIN", ROOT / "build" / "bin"))
 CORE = ["base", "crypto", "wire", "boundary", *(f"dataplane/{name}" for name in ("link", "count", "forward")),
         *(f"control/{name}" for name in ("ledger", "routing", "neighbor")), "control",
-        *(f"control/{name}" for name in ("flood", "clock", "sync", "audit", "steer")),
+        *(f"control/{name}" for name in ("flood", "clock", "sync", "audit", "steer", "probe")),
         "manage", "router"]
 CORE_LIBRARIES = ["base", "crypto", "wire", "router"]
 UPWARD_INCLUDES = Path(__file__).with_name("upward-includes.txt")

@@ -25,6 +25,8 @@ FIRST_PORTS = {"noc": 21000, "metrics": 22000}
 class KnownMesh(SmallMesh):
     """The seven of SmallMesh, and more that each hang off two of a, b, c and d. `desk` holds what a NOC has."""
 
+    first_port = 23000
+
     def __init__(self, folder: Path, size: int) -> None:
         more = [f"r{n}" for n in range(size - len(NAMES))]
         self.names = [*NAMES, *more]
@@ -43,6 +45,9 @@ class KnownMesh(SmallMesh):
         super().__init__(folder, self.names, self.links)
         for file in (folder / "mesh.yaml", self.keys / "operator.pub"):
             shutil.copy(file, self.desk)
+
+    def link_of(self, ends: tuple[str, str]) -> Json:
+        return {"ends": list(ends), "probe": ends == ("a", "b")}
 
     def terms_of(self, name: str) -> Json:
         return {"prefixes": ["10.9.0.0/16"]} if name == "y" else {}

@@ -17,7 +17,7 @@ from known_mesh import Json, KnownMesh
 from labs import BIN, tally, wait_until
 from test_prometheus import RULES, fetch
 from test_proven_blame import verdict
-from true_answers import CHECKS, CUSTOMER, OF_THE_MESH, Place
+from true_answers import CHECKS, CUSTOMER, OF_THE_MESH, PROBES, Place
 
 RULES_TEXT = RULES.read_text()
 DO_NOT_READ = {"drain", "avoid", "clear", "order", "pardon", "resume", "report", "sim", "keygen", "key",
@@ -32,7 +32,7 @@ def commands_under(*words: str) -> set[str]:
 
 
 def test_every_command_of_the_program_is_asked_here_unless_it_does_not_read() -> None:
-    assert commands_under() == set(CHECKS) - {CUSTOMER, "explain x"}
+    assert commands_under() == set(CHECKS) - {CUSTOMER, PROBES, "explain x"}
 
 
 @contextlib.contextmanager
@@ -62,15 +62,21 @@ def ask_web(at: Place) -> Json:
     return {**view, "exit": 0 if view.get("complete") else 3}
 
 
-def ask_evidence(at: Place) -> Json:
+def ask_evidence(at: Place, *ends: str) -> Json:
     folder = Path(tempfile.mkdtemp(dir=at.mesh.folder))
-    said = tally("evidence", "export", "--out", folder, *at.options, check=False)
+    said = tally("evidence", "export", *ends, "--out", folder, *at.options, check=False)
     return {"exit": said.returncode, "files": sorted(folder.iterdir()), "caveats": said.stderr}
+
+
+def ask_probes(at: Place) -> Json:
+    had_rounds = any(file.stat().st_size for file in at.mesh.folder.glob("a/state/probes/to-b/*.rounds"))
+    return {**ask_evidence(at, "a", "b"), "had_rounds": had_rounds}
 
 
 def ask(at: Place, command: str) -> Json:
     """The answer, with the status as `exit`."""
-    if special := {"watch": ask_watch, "web": ask_web, "evidence export": ask_evidence}.get(command):
+    specials = {"watch": ask_watch, "web": ask_web, "evidence export": ask_evidence, PROBES: ask_probes}
+    if special := specials.get(command):
         return special(at)
     more = {"path": [at.names[0], "y"], "diff": [at.mesh.folder / "mesh.yaml", "--keys", at.mesh.keys],
             "trace": ["10.1.0.1", "10.9.0.1", "--ingress", at.names[0]]}
@@ -85,7 +91,7 @@ def must_be_complete(at: Place, command: str) -> bool:
     majority = at.mesh.majority()
     if command in OF_THE_MESH:
         return bool(majority & set(at.names) - at.liars)
-    takes_others = command in (CUSTOMER, "diff", "whatif", "trace")
+    takes_others = command in (CUSTOMER, "diff", "whatif", "trace", PROBES)
     return set(at.names) <= majority - at.liars and (not takes_others or at.names == at.mesh.names)
 
 

@@ -9,7 +9,7 @@ LINKS = {"a-p": 1, "a-r": 2, "p-m": 1, "r-m": 1, "m-q": 1, "m-s": 1, "q-z": 1, "
 
 
 def test_the_version_names_the_protocol_and_the_features():
-    for program, features in (("tallyd", "none"), ("tallyd-next", "trial")):
+    for program, features in (("tallyd", "probes"), ("tallyd-next", "probes trial")):
         said = subprocess.check_output([BIN / program, "--version"], text=True)
         assert said.endswith(f"\nprotocol 9, features: {features}\n")
 
@@ -46,7 +46,7 @@ def test_a_feature_is_used_once_all_have_it_and_is_rolled_in_and_out_with_no_los
             replace(mesh, edge, "tallyd-next")
         eventually(lambda: mesh["a"].ask("trial")["advertisers"] > 0, "old routers to pass on z's new field")
         assert [use for use, count in mesh["a"].ask("trial").items() if count] == ["advertisers"]
-        assert count_at(mesh["m"]) == [("", 2, 5)]
+        assert count_at(mesh["m"]) == [("probes", 7, 0), ("", 2, 5)]
         assert 'tallymesh_feature_lacking_routers{feature="63"} 5' in metrics_of(mesh["m"])
         assert 'tallymesh_feature_info{feature="63",name="trial"} 1' in metrics_of(mesh["a"])
         with Stream(mesh["a"], mesh["z"]) as stream:
@@ -55,7 +55,7 @@ def test_a_feature_is_used_once_all_have_it_and_is_rolled_in_and_out_with_no_los
                 assert_all_was_understood(mesh)
                 replace(mesh, name, "tallyd-next")
             eventually(lambda: all(mesh["a"].ask("trial").values()), "every use of the feature", 60)
-            assert count_at(mesh["a"]) == [("trial", 7, 0)]
+            assert count_at(mesh["a"]) == [("probes", 7, 0), ("trial", 7, 0)]
             for name in "srqmp":
                 replace(mesh, name, "tallyd")
                 eventually(lambda: not mesh["a"].ask("trial")["is_everywhere"], "the feature to go out of use")

@@ -143,6 +143,15 @@ def evidence(at: Place, reply: Json) -> None:
         assert Signer(at.mesh.folder / name).certificate.body in file.read_bytes()
 
 
+def probes(at: Place, reply: Json) -> None:
+    if reply["exit"] == 2:  # that there are none
+        assert not reply["had_rounds"] and {"a", "b"} <= set(at.names) & at.mesh.awake
+        return
+    command = [BIN / "tally-verify", "--key", at.mesh.desk / "operator.pub", *reply["files"]]
+    said = subprocess.run(command, capture_output=True, text=True, check=True).stdout
+    assert reply["exit"] == 0 and "valid: a -> b probed" in said
+
+
 def watch(at: Place, reply: Json) -> None:
     assert at.hears_the_mesh()
     last = {event["id"]: event["event"] for event in reply["events"] if event["event"] in ("excluded", "readmitted")}
@@ -170,4 +179,6 @@ OF_EACH_ROUTER: dict[str, Check] = {
     "show status": status, "show neighbors": neighbors, "show routes": routes, "show segments": segments,
     "show protected": protected, "show drops": drops, "path": path}
 CUSTOMER = "explain --customer acme --since 1s"
-CHECKS = {**OF_THE_MESH, **OF_EACH_ROUTER, CUSTOMER: customer, "diff": diff, "whatif": whatif, "trace": trace}
+PROBES = "evidence export a b"
+CHECKS = {**OF_THE_MESH, **OF_EACH_ROUTER, CUSTOMER: customer, "diff": diff, "whatif": whatif, "trace": trace,
+          PROBES: probes}

@@ -1,6 +1,7 @@
-// The files beside the ledger, which a disk may have spoiled: the count of commits, the journal and the customers'
-// counts.
+// The files beside the ledger, which a disk may have spoiled: the count of commits, the journal, the customers' counts
+// and the rounds of probes.
 #include "daemon/customers/customer_files.h"
+#include "daemon/probe/round_files.h"
 #include "daemon/store/commit_count.h"
 #include "daemon/store/journal.h"
 #include "folder.h"
@@ -25,6 +26,9 @@ void fuzz(Bytes input) {
   folder.put("customers-1.counts", input);
   const CustomerFiles::Answer answer = CustomerFiles(folder.path).read("a", 0, 1e12);
   for (const pb::Loss& loss : answer.sum.losses()) require(loss.customer() == "a", "an answer is about one customer");
+
+  folder.put("00000001.rounds", input);
+  require(read_rounds(folder.path, 0, UINT64_MAX).evidence.size() <= input.size(), "no more is read than is there");
 }
 
 }  // namespace tallymesh

@@ -272,6 +272,25 @@ TEST_F(KeygenTest, WhatWouldBeMisreadIsRefusedWithItsLine) {
   expect_bad_config("batch_ms: 0", "underlay_devices:", "'underlay_devices' has no value");
 }
 
+TEST_F(KeygenTest, ProbesEveryLinkOfAMeshWithoutCustomersAndOtherwiseThoseThatAsk) {
+  using testing::Pair;
+  EXPECT_THAT(config("b").probed_links, IsEmpty());
+  run(absl::StrReplaceAll(kMesh, {{"cost: 10", "probe: true, circuit_id: X-4711"},
+                                  {"  routes:", "  probe: {pps: 50, dscps: [46]}\n  routes:"}}));
+  EXPECT_THAT(config("b").probed_links, ElementsAre(Pair("a", "X-4711")));
+  EXPECT_EQ(config("b").probe, (probe::Plan{.pps = 50, .dscps = {46}}));
+  run(absl::StrReplaceAll(
+      kMesh, {{", prefixes: [10.1.0.0/16]", ""}, {"prefixes: [10.3.0.0/16], ", ""}, {"cost: 10", "probe: false"}}));
+  EXPECT_THAT(config("b").probed_links, ElementsAre(Pair("c", "")));
+
+  expect_bad_mesh("cost: 10", "circuit_id: 'a b'", "mesh.yaml:9: write a circuit's id in");
+  expect_bad_mesh("observe_only: true", "probe: {sizes: [9000]}", "1472");
+  expect_bad_mesh("observe_only: true", "probe: {dscps: []}", "list from 1 to 16");
+  expect_bad_mesh("observe_only: true", "probe: {rate: 5}", "unknown key");
+  expect_bad_mesh("observe_only: true", "probe: true", "'probe'");
+  expect_bad_config("batch_ms: 0", "probed_links: {c: ''}", "'c' is not a router among the 'neighbors'");
+}
+
 TEST_F(KeygenTest, EverySettingWithNoValueIsRefused) {
   for (const std::string_view key : kSettingKeys)
     expect_bad_mesh("observe_only: true", fmt::format("{}: ", key), fmt::format("'{}' has no value", key));

@@ -5,7 +5,7 @@
 --   tallymesh.route == 7 && tallymesh.missing             reports of loss on routes through router 7
 local tallymesh = Proto("tallymesh", "Tallymesh")
 
-local PORT, GREETING, SEALED, PIECE = 7475, 0x91, 0x92, 0x93
+local PORT, GREETING, SEALED, PIECE, LINK_PROBE = 7475, 0x91, 0x92, 0x93, 0x94
 local HEADER_SIZE, TAG_SIZE, GREETING_TAG_SIZE, LEAST_FOOTER = 9, 12, 16, 6
 local TICKET_SIZE = 6
 local NOTHING, FRAMES, CHUNK, TAIL = 0, 1, 2, 3
@@ -23,7 +23,8 @@ local fields = {}
 local function field(name, kind, label, ...)
   fields[name] = ProtoField[kind]("tallymesh." .. name, label, ...)
 end
-field("type", "uint8", "Type", base.HEX, {[GREETING] = "greeting", [SEALED] = "sealed", [PIECE] = "piece"})
+field("type", "uint8", "Type", base.HEX, {[GREETING] = "greeting", [SEALED] = "sealed", [PIECE] = "piece",
+                                          [LINK_PROBE] = "link probe"})
 field("sender", "uint16", "Sender")
 field("greeting", "bytes", "Greeting")
 field("counter", "uint64", "Counter")
@@ -549,6 +550,7 @@ local function show_datagram(tvb, tree, pinfo)
   local from = "From " .. sender .. ": "
   if kind == SEALED then return from .. show_sealed(datagram, tree, pinfo, sender) end
   if kind == PIECE then return from .. show_piece(datagram, tree, pinfo) end
+  if kind == LINK_PROBE then return from .. "link probe" end
   assert(kind == GREETING)
   datagram:show(tree, "greeting", datagram:left() - GREETING_TAG_SIZE)
   datagram:show(tree, "tag", GREETING_TAG_SIZE)

@@ -41,6 +41,7 @@ void keep_to_itself(pb::Status& status, const Contact& router) {
 Json checked_process(Json process) {
   process["kernel_drops"] = process.at("kernel_drops").get<std::map<std::string, uint64_t>>();
   process["underlay"] = process.value("underlay", std::vector<Json::object_t>());
+  process["probes"] = process.value("probes", std::vector<Json::object_t>());
   return process;
 }
 

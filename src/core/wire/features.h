@@ -15,8 +15,10 @@ struct Feature {
   std::string_view name;
 };
 
-// Of this release.
-inline constexpr std::array<Feature, 0> kFeatures{};
+inline constexpr Feature kLinkProbes{0, "probes"};  // see link_probe.h
+
+// Of this release. The host serves those of them that need real wires, so a simulated router has none.
+inline constexpr std::array kFeatures{kLinkProbes};
 
 using FeatureSet = uint64_t;  // bit N stands for feature N
 
@@ -28,7 +30,7 @@ constexpr FeatureSet set_of(std::span<const Feature> features) {
   return set;
 }
 
-// As in "protocol 9, features: none".
+// As in "protocol 9, features: probes".
 std::string protocol_text(std::span<const Feature> features);
 
 }  // namespace tallymesh::wire

@@ -7,6 +7,8 @@
 #include <netinet/udp.h>
 
 #include "base/codec.h"
+#include "daemon/probe/round_files.h"
+#include "daemon/store/mesh_folder.h"
 #include "operator/key_files.h"
 #include "operator/running_files.h"
 #include "operator/status_parts.h"
@@ -109,6 +111,19 @@ Json evidence(const CommandTarget& target, const Json& request) {
   if (!found) throw BadInput("this router has no evidence for '" + id + "'; `tally show exclusions` lists the ids");
   return {{"evidence", to_hex(as_bytes(found->SerializeAsString()))}};
 }
+
+// It reads the disk, and needs nothing of the router.
+std::function<Json()> gather_probes(const CommandTarget& target, const Json& request) {
+  const std::filesystem::path within = rounds_folder({}, request.at("neighbor"), request.at("outgoing"));
+  const uint64_t from_ms = request.value("from_ms", uint64_t{0});
+  const uint64_t until_ms = request.value("until_ms", UINT64_MAX);
+  return [=, config = target.config]() -> Json {
+    const StoredRounds rounds = read_rounds(mesh_folder(config) / within, from_ms, until_ms);
+    return {{"evidence", to_hex(as_bytes(rounds.evidence))}, {"left_out", rounds.left_out}};
+  };
+}
+
+Json probes(const CommandTarget& target, const Json& request) { return gather_probes(target, request)(); }
 
 std::string hex(const pb::Signed& envelope) { return to_hex(as_bytes(envelope.SerializeAsString())); }
 
@@ -252,6 +267,7 @@ constexpr Command kCommands[] = {
     {"declarations", CommandKind::kQuestion, declarations},
     {"traffic", CommandKind::kQuestion, traffic},
     {"files", CommandKind::kQuestion, running_files},
+    {"probes", CommandKind::kQuestion, probes},
 };
 
 bool is_of_kind(const std::string& name, CommandKind kind) {
@@ -277,6 +293,7 @@ std::function<Json()> answer_question(const CommandTarget& target, const Json& r
   if (!is_of_kind(wanted, CommandKind::kQuestion))
     throw BadInput("the NOC's listener is read-only; '" + wanted + "' needs the router's own control socket");
   if (wanted == "status") return gather_status(target, request);
+  if (wanted == "probes") return gather_probes(target, request);
   if (wanted == "files") return [config = target.config] { return describe_files(config); };  // it may have many routes
   return [answer = std::make_shared<Json>(run_command(target, request))] { return std::move(*answer); };
 }

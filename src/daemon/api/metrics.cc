@@ -287,6 +287,20 @@ void add_underlay(Families& all, const Snapshot& snapshot) {
   }
 }
 
+void add_probes(Families& all, const std::vector<ProbedCircuit>& circuits) {
+  const auto add = [&](const std::string& name, const std::string& help, auto value) {
+    Family family(all, name, help);
+    for (const ProbedCircuit& one : circuits) family.add(std::invoke(value, one), {{"neighbor", one.neighbor}});
+  };
+  add("tallymesh_probes_sent_total", "Link probes, in rounds that both ends have signed.", &ProbedCircuit::sent);
+  add("tallymesh_probes_lost_total", "Those that the neighbour has missed.", &ProbedCircuit::lost);
+  add("tallymesh_probe_rounds_void_total", "Rounds for which it gave no counts.", &ProbedCircuit::void_rounds);
+  Family losing(all, "tallymesh_probes_losing", "1 while probes to the neighbour keep being lost, at these hops.");
+  for (const ProbedCircuit& one : circuits) {
+    if (one.losing_at) losing.add(1, {{"neighbor", one.neighbor}, {"hops", *one.losing_at}});
+  }
+}
+
 Families families_of(const std::optional<Snapshot>& snapshot) {
   Families all;
   Family(all, "tallymesh_responsive", "0 if the router's loop did not answer this scrape.").add(snapshot.has_value());
@@ -301,6 +315,7 @@ Families families_of(const std::optional<Snapshot>& snapshot) {
   add_egresses(all, snapshot->customers);
   add_process(all, snapshot->process);
   add_underlay(all, *snapshot);
+  add_probes(all, snapshot->process.probes);
   return all;
 }
 

@@ -28,8 +28,9 @@ std::vector<Endpoint> far_ends_of_bundles(const DaemonConfig& config) {
   const auto certificate = wire::peek<pb::Certificate>(config.router.certificate).value_or(pb::Certificate());
   std::vector<Endpoint> ends;
   for (const auto& link : certificate.links()) {
-    for (int circuit = 0; circuit < link.circuits_size(); ++circuit) {
-      if (link.circuits(circuit).source_ports() > 1)
+    const bool is_probed = config.probed_links.contains(link.name());
+    for (int circuit = 0; circuit < std::max(link.circuits_size(), int{is_probed}); ++circuit) {
+      if (is_probed || link.circuits(circuit).source_ports() > 1)
         ends.push_back(config.neighbors.at(circuit_name(link.name(), circuit)));
     }
   }

@@ -33,7 +33,7 @@ unsigned device_of_link(const Config& config, const std::string& neighbor) {
   return device_towards(config.neighbors.at(neighbor).address, source_of_link(config, neighbor));
 }
 
-// Of the circuits that have several source ports.
+// Of the circuits that have several source ports, or are probed from many.
 std::vector<Endpoint> far_ends_of_bundles(const DaemonConfig& config);
 
 // The part of the configuration from which the wires and the firewall's rules follow.

@@ -33,6 +33,7 @@
 #include "daemon/net/neighbors.h"
 #include "daemon/net/tun.h"
 #include "daemon/net/underlay_watch.h"
+#include "daemon/probe/link_probes.h"
 #include "daemon/store/mesh_folder.h"
 #include "daemon/store/restore_watch.h"
 #include "daemon/store/store.h"
@@ -178,6 +179,7 @@ class Daemon::Loop final : private Host {
   std::optional<Router> router_;
   CustomerStore customers_{io_, mesh_folder(config_), config_.router.customers, customer_source()};
   std::optional<Copies> copies_;
+  std::optional<LinkProbes> probes_;  // with underlay_
   EdgeDrops edge_drops_;
   std::vector<std::string> unsaved_evidence_;
   uint64_t last_ticket_ = 0;

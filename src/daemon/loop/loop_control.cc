@@ -24,7 +24,8 @@ void Daemon::Loop::on_command(const Json& request, const ControlServer::Reply& r
     return failed_check.empty() ? reload(reply) : end_reload(reply, failed_check);
   }
   if (request.at("command") == "customer") return customers_.answer(request, reply);
-  if (request.at("command") == "files" || (request.at("command") == "status" && request.value("full", false)))
+  if (request.at("command") == "files" || request.at("command") == "probes" ||
+      (request.at("command") == "status" && request.value("full", false)))
     return reply_with_map(request, reply);
   const Json answer = run_command(command_target(), request);
   changes_the_router(request) ? reply_when_stored(reply) : reply(answer);
@@ -133,6 +134,7 @@ ProcessStatus Daemon::Loop::process() const {
   if (tun_) process.kernel_drops["routes_unread"] = before_routes_;
   if (tun_) process.kernel_drops["table_unknown"] = tables_->refused();
   if (underlay_) process.underlay = underlay_->faults();
+  if (probes_) probes_->describe(process);
   if (guard_) guard_->add_faults(process.underlay);
   process.kernel_routes = kernel_routes_.prefixes();
   process.route_resyncs = kernel_routes_.resyncs();

@@ -37,6 +37,7 @@ Instant Daemon::Loop::turn() {
   flush();
   if (underlay_)
     underlay_->poll(now_, router_->repaired_bytes(), [this] { return router_->status(Router::Detail::kNeighbors); });
+  if (probes_) probes_->poll(now_);
   if (learned_) learned_->poll(now_, config_, *router_);
   save_new_evidence();
   watchdog_.on_turn(now_);
@@ -136,6 +137,8 @@ size_t Daemon::Loop::sift(std::span<const UdpSocket::Datagram> received) {
     bytes += datagram.size();
     if (link && is_size_probe(datagram)) {
       underlay_->on_probe(neighbor ? from : *neighbors_.find(source, from.address), datagram);
+    } else if (link && wire::LinkProbe::is_one(datagram)) {
+      probes_->on_datagram(datagram);
     } else if (!backpressure_.discards(source, datagram.size()) && wrapper_.on_receive(neighbor, datagram)) {
       for_router_.push_back(datagram);
     }

@@ -8,6 +8,7 @@
 #include "wire/train.h"
 
 #include "base/invariant.h"
+#include "daemon/net/ancillary.h"
 
 namespace tallymesh {
 namespace {
@@ -71,14 +72,6 @@ std::optional<Value> find_control(msghdr message, int level, int type) {
     if (control->cmsg_level == level && control->cmsg_type == type) return load<Value>(CMSG_DATA(control));
   }
   return std::nullopt;
-}
-
-template <typename Value>
-void add_control(msghdr& message, int level, int type, const Value& value) {
-  auto* control = reinterpret_cast<cmsghdr*>(static_cast<uint8_t*>(message.msg_control) + message.msg_controllen);
-  *control = {CMSG_LEN(sizeof value), level, type};
-  store(CMSG_DATA(control), value);
-  message.msg_controllen += CMSG_SPACE(sizeof value);
 }
 
 }  // namespace
@@ -202,13 +195,7 @@ void UdpSocket::set_source(const Endpoint& to, const std::optional<wire::Address
 // A sender that was bound to it would draw all that comes to that address.
 void UdpSocket::name_source(msghdr& message, const Endpoint& to) const {
   const auto found = sources_.find(to);
-  if (found == sources_.end()) return;
-  const wire::Address& source = found->second;
-  if (wire::is_ipv4(source)) {
-    add_control(message, IPPROTO_IP, IP_PKTINFO, in_pktinfo{.ipi_spec_dst = load<in_addr>(&source[kIpv4Offset])});
-  } else {
-    add_control(message, IPPROTO_IPV6, IPV6_PKTINFO, in6_pktinfo{.ipi6_addr = load<in6_addr>(source.data())});
-  }
+  if (found != sources_.end()) add_source(message, found->second);
 }
 
 void UdpSocket::close_senders() {
