@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
+#include "control/ledger/record.h"
 #include "sim/simulation.h"
 
 namespace tallymesh::sim {
@@ -19,7 +20,7 @@ scenario::Scenario with_missed_convictions() {
       if (a > 8 || b != 12) links += fmt::format("{{ends: [r{}, r{}], cost: 1, delay_ms: 2}},", a, b);
     }
   }
-  std::string events = "{at_s: 1, for_s: 22, crash: [r12]},";
+  std::string events = "{at_s: 1, for_s: 22, crash: [r12, r13]},";
   for (size_t index = 0; index < kMissedConvictions; ++index) {
     events +=
         fmt::format("{{at_s: {}, attack: {{routers: [{{stream: s, hop: 1}}], action: drop, rate: 0.5, cover: lie}}}},",
@@ -42,20 +43,31 @@ class BacklogWatch final : public Stage {
   BacklogWatch(FirstNeighbor conduct, size_t& findings) : conduct_(conduct), findings_(findings) {}
 
   bool on_control_in(Insider&, RouterId from, pb::Control& message) override {
+    // r13 has been away too, so it is level at once. It tells nothing of what it learns.
+    if (number(from) == 13 && message.has_record()) return false;
     if (message.has_backlog() && !first_) first_ = from;
     if (from == first_ && conduct_ != FirstNeighbor::kSendsAll && message.has_record()) return false;
-    findings_ += message.record().has_finding();
+    if (message.record().has_finding()) count(from, message);
     return from != first_ || conduct_ != FirstNeighbor::kSendsNothing || !message.has_ledger_sent();
   }
 
  private:
+  // Two routers may have convicted at once. A neighbour that holds the rival finding still owes that.
+  void count(RouterId from, const pb::Control& message) {
+    const std::string key =
+        message.abridged().empty() ? verdict::Record::read(message.record()).value().key : message.abridged();
+    if (from == first_) keys_.insert(key);
+    findings_ += keys_.count(key);
+  }
+
+  std::set<std::string> keys_;  // of the first neighbour's findings
   FirstNeighbor conduct_;
   size_t& findings_;
   std::optional<RouterId> first_;
 };
 
 struct Return {
-  size_t findings = 0;             // copies that came
+  size_t findings = 0;             // copies that came of the first neighbour's
   size_t convictions_by_then = 0;  // when it called itself caught up
   double took_s = 0;
 };
