@@ -58,8 +58,9 @@ Holding the whole inventory back would have added a round trip to every start of
 | records in the two seconds of the return, kB a router | |
 |---|---|
 | 3,200 routers before; after. Both include records of new verdicts | 183; 60 |
+| 3,200 routers after, on seed 2. Not traced | 126 |
 | 1,120 routers, with a first version that gained nothing | 153 |
 
 **That version's list was empty,** as a starting router keeps findings waiting outside its ledger. The list has those too.
 
-**The cost.** If the first neighbour sends nothing, the start takes 2 s longer. If it says at once that it has sent all, the others all send theirs, as they used to. The router does not call itself caught up while it keeps a neighbour waiting.
+**The cost.** If the first neighbour sends nothing, the start takes 2 s longer. If it says at once that it has sent all, the others all send theirs, as they used to. So does each neighbour that holds a rival of a finding. The router does not call itself caught up while it keeps a neighbour waiting.

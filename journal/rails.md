@@ -45,18 +45,19 @@ Each column is one run on four cores of a busy host, without the compiler's prof
 
 | | seed 1: earlier | seed 1: before | seed 1: after | seed 2: after | the aim |
 |---|---|---|---|---|---|
-| busiest router against the mean: at rest; while dark; at the return | 60 | 61; 104; 74 | 13; 19; **51** | | 20 |
-| longest step: ten largest ingresses; ten busiest hubs, ms | 29; 55 | 52; 227 | **58; 45** | | 20; 40 |
-| a busy hub's CPU, s | | 3.95 in 9 s | 1.25 | | |
-| control, MB a router | 2.06 | 1.55 in 9 s | **1.39** | | 1.3 |
-| delivered in seconds 7; 8; 10, %. 95 can be | 61; 89; 93.9 | 57; 83; 95.2 | 63; 93; 94.9 | | 94 in second 10 |
-| in seconds 12; 15. All can be in 15 | 95.5 | 76; 60 | 95.1; 99.9 | | |
-| longest from an attacker's first harm to its last; until all exclude it, s | 9.6; 10.4 | | 1.9; 3.0 | | 2; 5 |
-| a victim's outage, s | 1 | | 1 | | 1 |
-| sound things excluded; routers that seal nothing at the end | 0 | | 0; 0 | | 0; 0 |
+| busiest router against the mean: at rest; while dark; at the return | 60 | 61; 104; 74 | 13; 19; **51** | 17; 19; **29** | 20 |
+| longest step: ten largest ingresses; ten busiest hubs, ms | 29; 55 | 52; 227 | **58; 45** | **37**; 26 | 20; 40 |
+| a busy hub's CPU, s | | 3.95 in 9 s | 1.25 | 1.34 | |
+| control, MB a router | 2.06 | 1.55 in 9 s | **1.39** | **1.49** | 1.3 |
+| delivered in seconds 7; 8; 10, %. About 95 can be, and 97 on seed 2 | 61; 89; 93.9 | 57; 83; 95.2 | 63; 93; 94.9 | 76; 103; 96.9 | 94 in second 10 |
+| in seconds 12; 15. All can be in 15 | 95.5 | 76; 60 | 95.1; 99.9 | 96.7; 100 | |
+| longest from an attacker's first harm to its last; until all exclude it, s | 9.6; 10.4 | | 1.9; 3.0 | 1.6; 3.0 | 2; 5 |
+| until all have convicted it, s | | | 10.1 | 12.5 | |
+| a victim's outage, s | 1 | | 1 | 0 | 1 |
+| sound things excluded; routers that seal nothing at the end | 0 | | 0; 0 | 0; 0 | 0; 0 |
 
 The run *before* had the same rules as the *earlier* one, on a host that was busier, and its hubs collapsed. It was stopped in second 16, so it was not judged.
-A cut run cannot meet `bypass_s` or `settled_loss`, which need 15 quiet seconds. So the row for harm is from `harm.jsonl`. **The whole scenario of 50 s was not run,** nor a third seed.
+A cut run cannot meet `bypass_s` or `settled_loss`, which need 15 quiet seconds. So the row for harm is from `harm.jsonl`. **The whole scenario of 50 s was not run,** nor a third seed. Seed 2 is fresh, and no rule was changed after it.
 
 ## The attacker that took 10.4 s
 
@@ -74,3 +75,4 @@ From samples of the long steps of seed 1, taken every millisecond.
 - **Single steps of 40 to 58 ms,** which set both figures in the table, spent 38% of their time in the kernel's clearing of fresh pages. That is the rig's one large process.
 - **Eleven routers had a step of 77 to 245 ms** in second 16, over 80% of it in `ledger/naming`'s search. Convictions took up to 10 s, so accusations outlasted their gathering and were flooded one by one. Those routers are neither large ingresses nor hubs.
 - **Advertisements and their offers are 0.83 of the 1.39 MB.** Each comes three times, on feeds, but the first hundred of a blackout come over half of a router's links, which is 0.08 MB more. Records are 0.27, and frames and ACKs 0.24.
+  On seed 2 records are 0.40, most of them in the three seconds after the return. That was not traced.
