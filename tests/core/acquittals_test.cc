@@ -36,6 +36,15 @@ TEST_F(AnInnocentSuspect, IsNotAcquittedByTheCopiesOfAnotherCustomer) {
   EXPECT_EQ(mesh.share_through(0, 9, 1), 0);
 }
 
+TEST_F(AnInnocentSuspect, IsTriedOnlyAfterItsPauseIfItsLinksHaveFailed) {
+  mesh.offer(0, 9, 50);
+  mesh.steering(0).on_suspicion(audit::Incident::of_failure(route({0, 1, 9}), {RouterId{1}}, mesh.now()));
+  mesh.run(limits::kFirstPause - 1s);
+  EXPECT_EQ(mesh.share_through(0, 9, 1), 0);
+  mesh.run(30s);
+  EXPECT_LT(mesh.run(10s), limits::kWorkingLoss);
+}
+
 class ATrialOfASuspect : public testing::Test {
  protected:
   static constexpr RouterId kSuspect{1};
@@ -63,6 +72,14 @@ TEST_F(ATrialOfASuspect, TakesTwiceTheCopiesAfterALossAndFourTimesAfterARelapse)
   EXPECT_EQ(copies_that_acquit(), 400);
   acquittals.on_harm(kEgress, kSuspect, true);
   EXPECT_EQ(copies_that_acquit(), 1600);
+}
+
+TEST_F(ATrialOfASuspect, ThatItFailsPutsOffItsTrialsForOtherEgresses) {
+  begin();
+  acquittals.on_copy(way, {.fate = count::Outcome::Fate::kLost}, true);
+  EXPECT_TRUE(acquittals.must_wait(RouterId{8}, kSuspect));
+  clock.advance(clock.now() + 5s);
+  EXPECT_FALSE(acquittals.must_wait(RouterId{8}, kSuspect));
 }
 
 TEST_F(ATrialOfASuspect, CopiesOnePacketInAThousandOnceItsBudgetIsSpent) {

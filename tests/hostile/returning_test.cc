@@ -71,7 +71,7 @@ TEST(AThinVictim, StaysAwayThoughAnotherCustomerSendsMoreToItsEgress) {
   other.pps = 120;
   scenario.traffic.streams.push_back(other);
   const double lasted_s = longest_harm(scenario);
-  known_bug("thin-victim-comes-home", [&] { EXPECT_LE(lasted_s, kMinute); });
+  EXPECT_LE(lasted_s, kMinute);
 }
 
 TEST(AThinVictim, StaysAwayAfterItsIngressRestarts) {

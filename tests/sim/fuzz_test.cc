@@ -53,7 +53,7 @@ TEST(Fuzz, AVerdictStoredBeyondTheHorizonSplitsNoEpochBetweenRouters) {
 // The bug is too rare for a line in expected-failures.txt, which must show on some seed.
 TEST(Fuzz, AVictimSeldomStaysWithAnAttackerThatIsUnstable) {
   scenario::Scenario run = scenario_named("home-through-the-unstable");
-  EXPECT_TRUE(fails_no_more_often_than("home-through-the-unstable", {.failures = 6, .seeds = 700}, [&](int seed) {
+  EXPECT_TRUE(fails_no_more_often_than("between-two-attackers", {.failures = 6, .seeds = 700}, [&](int seed) {
     run.seed = seed;
     const std::vector<std::string> found = try_scenario(run).violations;
     EXPECT_THAT(found, testing::Each(testing::StartsWith("lasting harm is excluded"))) << "seed " << seed;

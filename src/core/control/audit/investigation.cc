@@ -64,6 +64,8 @@ void Investigation::on_link_failure(const Route& route, size_t hop) {
     Failure& first =
         failures_.try_emplace({route.back(), end}, Failure{now, route, {route[hop], route[hop + 1]}}).first->second;
     const bool is_second = (now > first.when && route != first.route) || now - first.when > limits::kDeathKnown;
+    // It is another fault, which may be a crash in its turn.
+    if (now - first.when > 3 * limits::kDeathKnown) first = {now, route, {route[hop], route[hop + 1]}};
     if (is_second) first.again = Incident::of_failure(route, {end}, now);
   }
 }

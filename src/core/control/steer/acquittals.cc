@@ -9,23 +9,45 @@ namespace {
 constexpr size_t kMostAcquittals = 4;      // that one ingress seeks at once
 constexpr double kAcquittingCopies = 200;  // a dropper of 2% passes so many once in 57 trials
 constexpr double kPacketsPerCopy = 1000;   // a fifth of the bytes that all control traffic may take
+constexpr double kMostCopyLoss = 0.05;     // in other queues: copies must not add to an overload
 constexpr int kMostCopyDoublings = 8;
 constexpr Duration kAcquittalPause = 500ms;  // between searches. After harm it doubles as the copies do
-constexpr Duration kFailedTrialPause = 2s;   // it doubles four times
+constexpr Duration kFailedTrialPause = 2s;
+constexpr int kMostPauseDoublings = 4;
 constexpr Duration kTrialSilence = 6s;
 
 }  // namespace
 
 void Acquittals::on_harm(RouterId egress, RouterId router, bool was_acquitted) {
-  if (is_trying(egress) && std::ranges::count(running_.at(egress).suspects, router) > 0) fail(egress, false);
+  if (is_trying(egress) && std::ranges::count(running_.at(egress).suspects, router) > 0) {
+    fail(egress, false);
+    hold_against(router);
+  }
   Record& record = records_[{egress, router}];
   if (was_acquitted) record.doublings = std::min(record.doublings + 2, kMostCopyDoublings);
-  record.next_trial = std::max(record.next_trial, clock_.now() + kAcquittalPause * (1 << record.doublings));
+  put_off(egress, router, clock_.now() + kAcquittalPause * (1 << record.doublings));
+}
+
+void Acquittals::put_off(RouterId egress, RouterId router, Instant until) {
+  Instant& next_trial = records_[{egress, router}].next_trial;
+  next_trial = std::max(next_trial, until);
+}
+
+// Or every egress would find out for itself, and on thin links the copies and their traces would starve the rest.
+void Acquittals::hold_against(RouterId router) {
+  Record& record = failed_[router];
+  record.doublings = std::min(record.doublings + 1, kMostPauseDoublings);
+  record.next_trial = clock_.now() + kFailedTrialPause * (1 << record.doublings);
 }
 
 bool Acquittals::must_wait(RouterId egress, RouterId router) const {
   const auto record = records_.find({egress, router});
-  return record != records_.end() && clock_.now() < record->second.next_trial;
+  return has_failed(router) || (record != records_.end() && clock_.now() < record->second.next_trial);
+}
+
+bool Acquittals::has_failed(RouterId router) const {
+  const auto record = failed_.find(router);
+  return record != failed_.end() && clock_.now() < record->second.next_trial;
 }
 
 bool Acquittals::may_begin(RouterId egress) {
@@ -43,7 +65,8 @@ void Acquittals::begin(const Route& route, std::vector<RouterId> suspects, doubl
   }
   const double owed = kAcquittingCopies * (1 << doublings);
   const TokenBucket bytes(bps / 8, std::max(1.0, bps / 8 * seconds(limits::kQueueTime)));
-  running_.emplace(route.back(), Trial{route, std::move(suspects), bytes, loss, owed, clock_.now()});
+  running_.emplace(route.back(),
+                   Trial{route, std::move(suspects), bytes, std::min(loss, kMostCopyLoss), owed, clock_.now()});
 }
 
 const Route* Acquittals::route_of_copy(RouterId egress, size_t bytes) {
@@ -54,7 +77,7 @@ const Route* Acquittals::route_of_copy(RouterId egress, size_t bytes) {
   return &trial.route;
 }
 
-// A suspect may plead overflow, so its queue must drop nothing. Others may drop as much as the traffic loses now.
+// A suspect may plead overflow, so its queue must drop nothing. Others may drop a few, if the traffic loses more.
 std::vector<RouterId> Acquittals::on_copy(const Route& route, const count::Outcome& outcome, bool is_victims) {
   using Fate = count::Outcome::Fate;
   const RouterId egress = route.back();
@@ -71,7 +94,10 @@ std::vector<RouterId> Acquittals::on_copy(const Route& route, const count::Outco
   } else if (trial.excess_loss > 2 * limits::kFewPackets) {
     fail(egress, false);
   } else if (trial.owed <= 0) {
-    for (const RouterId router : trial.suspects) records_[{egress, router}].next_trial = clock_.now();
+    for (const RouterId router : trial.suspects) {
+      records_[{egress, router}].next_trial = clock_.now();
+      failed_.erase(router);
+    }
     return std::move(running_.extract(found).mapped().suspects);
   }
   return {};
@@ -81,8 +107,11 @@ void Acquittals::fail(RouterId egress, bool is_their_fault) {
   const Trial trial = std::move(running_.extract(egress).mapped());
   for (const RouterId router : trial.suspects) {
     Record& record = records_[{egress, router}];
-    if (is_their_fault) record.doublings = std::min(record.doublings + 1, kMostCopyDoublings);
-    record.next_trial = clock_.now() + kFailedTrialPause * (1 << std::min(record.doublings, 4));
+    if (is_their_fault) {
+      record.doublings = std::min(record.doublings + 1, kMostCopyDoublings);
+      hold_against(router);
+    }
+    record.next_trial = clock_.now() + kFailedTrialPause * (1 << std::min(record.doublings, kMostPauseDoublings));
   }
 }
 
@@ -91,9 +120,15 @@ void Acquittals::poll(uint64_t packets, const std::function<bool(const Route&)>&
   if (!copies_.is_full(now)) copies_.spend(-static_cast<double>(packets) / kPacketsPerCopy);
   for (auto next = running_.begin(); next != running_.end();) {
     const auto& [egress, trial] = *next++;
-    if (!is_open(trial.route) || now - trial.last_news > kTrialSilence) fail(egress, false);
+    if (now - trial.last_news > kTrialSilence) {
+      for (const RouterId router : trial.suspects) hold_against(router);
+    }
+    if (!is_open(trial.route) || std::ranges::any_of(trial.suspects, [&](RouterId one) { return has_failed(one); }))
+      fail(egress, false);
   }
-  std::erase_if(records_, [&](const auto& one) { return now - one.second.next_trial > 2 * limits::kDetourTime; });
+  const auto is_old = [&](const auto& one) { return now - one.second.next_trial > 2 * limits::kDetourTime; };
+  std::erase_if(records_, is_old);
+  std::erase_if(failed_, is_old);
   std::erase_if(next_search_, [&](const auto& one) { return one.second < now; });
 }
 

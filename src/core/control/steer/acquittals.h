@@ -18,7 +18,8 @@ class Acquittals {
   explicit Acquittals(const Clock& clock) : clock_(clock) {}
 
   void on_harm(RouterId egress, RouterId router, bool was_acquitted);
-  // After harm, or a trial that failed.
+  void put_off(RouterId egress, RouterId router, Instant until);
+  // After harm, or a trial that failed. One that the router has failed for another egress counts too.
   bool must_wait(RouterId egress, RouterId router) const;
   // True at most twice a second for an egress, as a search follows.
   bool may_begin(RouterId egress);
@@ -48,10 +49,13 @@ class Acquittals {
     double excess_loss = 0;  // copies that queues have dropped, beyond `loss`
   };
 
+  void hold_against(RouterId router);
+  bool has_failed(RouterId router) const;
   void fail(RouterId egress, bool is_their_fault);
 
   const Clock& clock_;
   std::map<std::pair<RouterId, RouterId>, Record> records_;  // by egress and router
+  std::map<RouterId, Record> failed_;                        // by router. Its doublings are those of the pause
   std::map<RouterId, Trial> running_;                        // by egress
   std::map<RouterId, Instant> next_search_;
   TokenBucket copies_{1, 1600};  // for all trials: eight first ones in hand. The ingress's traffic earns more

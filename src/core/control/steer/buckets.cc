@@ -12,7 +12,7 @@ void Bucket::set_route(const routing::Topology& topology, const Route& next) {
 }
 
 void Bucket::revert(const routing::Topology& topology, const Route& primary) {
-  is_away = is_at_risk = false;
+  is_away = is_at_risk = has_ventured = false;
   if (primary != route) end_rest();
   set_route(topology, primary);
   if (bps > narrowest_bps) patience = 0;

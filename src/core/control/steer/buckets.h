@@ -18,6 +18,7 @@ struct Bucket {
 
   bool is_away = false;           // it does not follow its primary route, but stays until it finds a better route
   bool is_at_risk = false;        // and this one is riskier than its primary route
+  bool has_ventured = false;      // or has more against it in public, if only `unstable`
   routing::Penalty verdicts = 0;  // the public risk of this one, when it chose to stay
   Route candidate;                // which a probe is trying
   Instant probed{};
@@ -34,6 +35,7 @@ struct Bucket {
   double narrowest_bps = 0;
   LossRate loss;
   std::optional<RouterId> dropper;  // in transit, whose queue last owned up to a loss
+  bool has_lost_small = false;      // to that queue: a packet that it should have spared for its rank
 
   double patience = 0;  // worn down by loss. When it is gone, the bucket looks for a better route
   Duration primary_wait =

@@ -141,17 +141,20 @@ bool Steering::probes_first(const Route& primary, const Bucket& bucket) {
 }
 
 // A suspect may reset a link to cover what it drops. So for a bucket that has gone back to one, one failure is enough.
+// Resets also cut traces short, so the same holds for a bucket that has taken what is `unstable` for relief.
 void Steering::check_for_relapse(const Bucket& bucket) {
   const Route& route = bucket.route;
   const auto is_back_at = [&](RouterId router) {
     if (bucket.is_at_risk && suspects_.holds(route.back(), router)) return true;
     return bucket.bps > 0 && router != route.back() && suspects_.is_acquitted(route.back(), router);
   };
-  if (std::ranges::none_of(route, is_back_at)) return;
+  if (!bucket.has_ventured && std::ranges::none_of(route, is_back_at)) return;
   const auto hop = find_hop(route, [&](RouterId a, RouterId b) { return !table_.topology().is_up(a, b); });
   if (!hop) return;
   std::vector<RouterId> ends{route[*hop], route[*hop + 1]};
-  std::erase_if(ends, [&](RouterId end) { return !is_back_at(end); });
+  const bool is_unstable = bucket.has_ventured && table_.excluded().touches(ends[0], ends[1]);
+  std::erase_if(
+      ends, [&](RouterId end) { return is_unstable ? end == route.front() || end == route.back() : !is_back_at(end); });
   if (!ends.empty()) suspect(audit::Incident::of_failure(route, std::move(ends), clock_.now()));
 }
 
@@ -224,9 +227,6 @@ void Steering::on_outcomes(const Route& route, std::span<const count::Outcome> o
   std::array<std::pair<float, float>, limits::kMostBuckets> counts{};  // sent, lost
   for (const count::Outcome& outcome : outcomes) {
     if (outcome.bucket == count::kNoBucket) continue;
-    Bucket& bucket = buckets[buckets.index_of(outcome.bucket)];
-    if (outcome.fate == count::Outcome::Fate::kCongestion && outcome.dropped_at > 0 && bucket.route == route)
-      bucket.dropper = route[outcome.dropped_at];
     auto& [sent, lost] = counts[buckets.index_of(outcome.bucket)];
     ++sent;
     lost += outcome.fate != count::Outcome::Fate::kArrived;
@@ -340,7 +340,8 @@ void Steering::tend(RouterId egress, std::vector<Look>& looks) {
     const double pressure = bucket.pressure(clock_.now());
     const double wear = wear_of(bucket, pressure);
     bucket.patience -= wear * seconds(elapsed);
-    if (buckets.is_thin() && pressure > 0 && bucket.patience <= 0 && bucket.dropper && thin_doubts_.take(clock_.now()))
+    const bool has_thin_victim = bucket.dropper && (buckets.is_thin() || bucket.has_lost_small);
+    if (has_thin_victim && pressure > 0 && bucket.patience <= 0 && thin_doubts_.take(clock_.now()))
       doubt_dropper(bucket);
     // One that is at risk may look in vain for long, and must not use up the searches of those that starve.
     const double urgency = std::max(pressure, bucket.is_at_risk ? limits::kStarvingLoss : 0);
@@ -454,6 +455,7 @@ void Steering::move(Bucket& bucket, const Route& to, const Route& primary, std::
   bucket.is_away = to != primary;
   bucket.verdicts = planner_.public_risk(to);
   bucket.is_at_risk = planner_.risk(to) > planner_.risk(primary);
+  bucket.has_ventured = table_.common().of(to) > table_.common().of(primary);
   bucket.why = !why.empty()                        ? std::string(why)
                : !bucket.is_away                   ? "the usual route has room again"
                : shuns                             ? std::string(kShuns)

@@ -157,6 +157,7 @@ class Steering final : public count::Observer, public audit::Investigation::List
 
   // In victims.cc.
   void watch_for_victims(const Route& route, std::span<const count::Outcome> outcomes);
+  void note_droppers(const Route& route, std::span<const count::Outcome> outcomes);
   double bps_by(const Route& route, size_t position);
   bool needs_floor(const Route& route, size_t position);
   double share_at(const Route& route, size_t position);

@@ -22,7 +22,7 @@ void Suspects::Suspect::begin_pause(const audit::Incident& incident) {
   if (incident.when >= paused_until) {
     const bool is_relapse =
         incident.when < paused_until + (incident.is_link_failure ? limits::kStrikeSpacing : limits::kRunIdle);
-    pause = is_relapse ? std::min(4 * pause, limits::kDetourTime) : limits::kFirstPause;
+    pause = is_relapse ? std::clamp(4 * pause, limits::kFirstPause, limits::kDetourTime) : limits::kFirstPause;
   }
   paused_until = std::max(paused_until, incident.when + pause);
 }
@@ -32,6 +32,13 @@ routing::Penalty Suspects::Suspect::charge() const {
   return level == 1 ? routing::kSuspect : routing::kShared;
 }
 
+// Trouble near a router that was acquitted finds it as it was.
+Suspects::Suspect& Suspects::entry_for(Known& known, const audit::Incident& incident, RouterId router, bool is_near) {
+  const auto acquittal = is_near ? acquitted_.find({incident.route.back(), router}) : acquitted_.end();
+  if (acquittal != acquitted_.end()) known.suspects[router] = acquitted_.extract(acquittal).mapped().before;
+  return known.suspects.try_emplace(router, Suspect{.raised = incident.when}).first->second;
+}
+
 void Suspects::add(const audit::Incident& incident) {
   const Route& route = incident.route;
   Known& known = by_egress_[route.back()];
@@ -39,7 +46,7 @@ void Suspects::add(const audit::Incident& incident) {
   const bool is_all = route.size() == 2 || incident.suspects.empty();
   for (const RouterId router : suspectable(route)) {
     const bool is_near = is_all || std::ranges::count(incident.suspects, router) > 0;
-    Suspect& suspect = known.suspects.try_emplace(router, Suspect{.raised = incident.when}).first->second;
+    Suspect& suspect = entry_for(known, incident, router, is_near);
     if (!is_near && suspect.level > 0) continue;
     if (!incident.is_link_failure) {
       known.before_failure.erase(router);
@@ -47,9 +54,7 @@ void Suspects::add(const audit::Incident& incident) {
       known.before_failure.try_emplace(router, incident.when, suspect);
     }
     suspect.grounds = Grounds::kIncident;
-    if (is_near) acquitted_.erase({route.back(), router});
     if (is_near) suspect.raise(incident);
-    suspect.has_reset_link |= is_near && incident.is_link_failure;
     if (is_near) suspect.last_found = std::max(suspect.last_found, incident.found);
     if (suspect.level > 0) suspect.begin_pause(incident);
     suspect.last_harm = std::max(suspect.last_harm, incident.when);
@@ -77,8 +82,14 @@ bool Suspects::clear(RouterId egress, RouterId router) {
 }
 
 void Suspects::acquit(Instant now, RouterId egress, RouterId router) {
+  Suspect before{.raised = now};
+  if (holds(egress, router)) {
+    before = by_egress_.at(egress).suspects.at(router);
+    before.level = 1;
+    before.paused_until = now;
+  }
+  acquitted_[{egress, router}] = {now, std::move(before)};
   forget([&](RouterId one, const Suspect& suspect) { return one == router && suspect.route.back() == egress; });
-  acquitted_[{egress, router}] = now;
 }
 
 std::set<RouterId> Suspects::of(RouterId egress) const {
@@ -172,7 +183,7 @@ bool Suspects::forgive(const Route& part, Instant until, const verdict::Excluded
 
 // Only trouble that still goes on outweighs a drain, or another router's word.
 bool Suspects::forget_old(Instant now, const std::function<void(RouterId, const Trouble&)>& on_forgotten) {
-  std::erase_if(acquitted_, [&](const auto& one) { return now - one.second > limits::kDetourTime; });
+  std::erase_if(acquitted_, [&](const auto& one) { return now - one.second.when > limits::kDetourTime; });
   bool has_fallen = false;
   for (auto& [egress, known] : by_egress_) {
     if (known.egress_watched && now >= *known.egress_watched + limits::kDetourTime) known.egress_watched.reset();

@@ -29,13 +29,11 @@ class Suspects {
   // Whether nothing but that is held against it, and the way to end that.
   bool is_only_doubted(RouterId egress, RouterId router) const;
   bool clear(RouterId egress, RouterId router);
-  // Whatever is held against it. That lasts until the next trouble near it, and outweighs its being in a `lossy`
-  // segment.
+  // Whatever is held against it, and its being in a `lossy` segment. The next trouble near it is a relapse.
   void acquit(Instant now, RouterId egress, RouterId router);
   bool is_acquitted(RouterId egress, RouterId router) const { return acquitted_.contains({egress, router}); }
-  // Copies say nothing of such a suspect: it can wait for the traffic to return before it resets the link again.
-  bool has_reset_link(RouterId egress, RouterId router) const {
-    return holds(egress, router) && by_egress_.at(egress).suspects.at(router).has_reset_link;
+  Instant paused_until(RouterId egress, RouterId router) const {
+    return holds(egress, router) ? by_egress_.at(egress).suspects.at(router).paused_until : Instant::never();
   }
   // Of every level. The egress stands for our link to it.
   std::set<RouterId> of(RouterId egress) const;
@@ -82,7 +80,6 @@ class Suspects {
     Instant paused_until = Instant::never();
     Route route;  // of the last harm
     Grounds grounds = Grounds::kIncident;
-    bool has_reset_link = false;
 
     Trouble trouble() const { return {route, last_harm}; }
     // Until then, more harm is more of the same trouble.
@@ -97,11 +94,16 @@ class Suspects {
     std::string why;
     std::optional<Instant> egress_watched;  // until then, if it is a suspect for the traffic to other egresses
   };
+  struct Acquittal {
+    Instant when;
+    Suspect before;
+  };
 
+  Suspect& entry_for(Known& known, const audit::Incident& incident, RouterId router, bool is_near);
   bool forget(const std::function<bool(RouterId, const Suspect&)>& is_cleared);
 
-  std::map<RouterId, Known> by_egress_;                         // none is empty
-  std::map<std::pair<RouterId, RouterId>, Instant> acquitted_;  // by egress and router
+  std::map<RouterId, Known> by_egress_;                           // none is empty
+  std::map<std::pair<RouterId, RouterId>, Acquittal> acquitted_;  // by egress and router
 };
 
 }  // namespace tallymesh::steer

@@ -7,6 +7,7 @@ namespace tallymesh::steer {
 
 void Steering::watch_for_victims(const Route& route, std::span<const count::Outcome> outcomes) {
   if (table_.observe_only()) return;
+  note_droppers(route, outcomes);
   const auto claim = claims_.on_outcomes(route, outcomes);
   // No queue protects a convict's packets, so to drop them is no ground for a doubt.
   if (table_.excluded().is_convicted(self_.id())) return;
@@ -18,6 +19,24 @@ void Steering::watch_for_victims(const Route& route, std::span<const count::Outc
   if (const auto doubt = drop_order_.on_outcomes(route, outcomes, was_long))
     doubt_queue(route, *doubt, Suspects::Grounds::kDropsOutOfTurn);
   if (trials_.has_any(route.back())) try_doubted_queues(route);
+}
+
+// A thin victim may hide among much other traffic. But then its rank is well below the mean: see link/fair_queue.h.
+void Steering::note_droppers(const Route& route, std::span<const count::Outcome> outcomes) {
+  const auto is_owned = [](const count::Outcome& one) {
+    return one.fate == count::Outcome::Fate::kCongestion && one.dropped_at > 0 && one.bucket != count::kNoBucket;
+  };
+  if (std::ranges::none_of(outcomes, is_owned)) return;
+  size_t ranks = 0;
+  for (const count::Outcome& one : outcomes) ranks += one.rank;
+  Buckets& buckets = destination(route.back()).buckets;
+  for (const count::Outcome& one : outcomes) {
+    if (!is_owned(one)) continue;
+    Bucket& bucket = buckets[buckets.index_of(one.bucket)];
+    if (bucket.route != route) continue;
+    if (std::exchange(bucket.dropper, route[one.dropped_at]) != route[one.dropped_at]) bucket.has_lost_small = false;
+    bucket.has_lost_small |= (one.rank + size_t{1}) * outcomes.size() < ranks;
+  }
 }
 
 // A queue gives one ingress's victims a third of a link that is not overloaded, but less beside the victims of others,

@@ -32,6 +32,10 @@ void Steering::suspect(const audit::Incident& incident) {
     if (is_on(route, router)) acquittals_.on_harm(route.back(), router, suspects_.is_acquitted(route.back(), router));
   }
   suspects_.add(incident);
+  if (!incident.is_link_failure) return;
+  // It can pass any number of copies, and reset the link when the traffic is back. So they must not shorten its pause.
+  for (const RouterId router : incident.suspects)
+    acquittals_.put_off(route.back(), router, suspects_.paused_until(route.back(), router));
 }
 
 // The routers that traffic to that egress keeps off for what this ingress has seen itself.
@@ -45,8 +49,7 @@ std::set<RouterId> Steering::unacquitted(RouterId egress) {
 
 // A queue that is only doubted has trials of its own.
 bool Steering::may_try(RouterId egress, RouterId router) const {
-  return !acquittals_.must_wait(egress, router) && !suspects_.is_only_doubted(egress, router) &&
-         !suspects_.has_reset_link(egress, router);
+  return !acquittals_.must_wait(egress, router) && !suspects_.is_only_doubted(egress, router);
 }
 
 // Suspects are only costly, but for those that may not be tried, and those that the traffic is to leave.
