@@ -209,5 +209,36 @@ TEST_F(APenalty, ResumesAProbationThatBeganBeforeARestart) {
   EXPECT_EQ(time_until_lifted(), 9min);
 }
 
+TEST_F(APenalty, LetsTheWorstOutageOfEachLinkGoFree) {
+  penalty_.report(kSegment, {0, now(), 20s});
+  wait(5s);
+  penalty_.report(kSegment, {0, now(), 20s});  // the same fault
+  wait(2min);
+  penalty_.report(kSegment, {1, now(), 20s});
+  EXPECT_THAT(declared_, IsEmpty());
+}
+
+TEST_F(APenalty, AddsUpTheOtherOutagesOfALinkForTenMinutes) {
+  const auto black_out_after = [&](Duration time) {
+    wait(time);
+    penalty_.report(kSegment, {1, now(), 400ms});
+  };
+  for (int times = 0; times < 3; ++times) black_out_after(310s);
+  EXPECT_THAT(declared_, IsEmpty());
+  black_out_after(4min);
+  EXPECT_EQ(verdict(), Verdict::kUnstable);
+}
+
+TEST_F(APenalty, ForgetsOutagesOnlyForAnOrderThatCameAfterThem) {
+  for (const Duration order : {1s, -1s}) {
+    penalty_.report(kSegment, {1, now(), 1s});
+    penalty_.forgive(kSegment, now() + order);
+    wait(2min);
+    penalty_.report(kSegment, {1, now(), 1s});
+    EXPECT_EQ(verdict().has_value(), order < 0s);
+    wait(1h);
+  }
+}
+
 }  // namespace
 }  // namespace tallymesh::audit

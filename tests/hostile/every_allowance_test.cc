@@ -21,6 +21,7 @@ struct Appetite {
   Duration burst = 0s;  // of overflow, just after the first strike
   bool claims_a_long_link = false;
   bool has_one_outage = false;
+  bool resets_each_link_once = false;
 };
 
 struct Haul {
@@ -99,6 +100,8 @@ Haul take(const Appetite& appetite) {
     plan[at] = outage("m2", "m3");
   }
   if (appetite.has_one_outage) plan = {{5s, outage("m2", "m3")}};
+  if (appetite.resets_each_link_once)
+    plan = {{5s, outage("m2", "m3")}, {16s, outage("m3", "m4")}, {27s, outage("m2", "m1")}};
   for (Duration at = 500ms; at < kLength; at += appetite.between_strikes)
     plan[at] = [&] { to_strike = appetite.strike; };
   plan[1100ms] = [&] { is_bursting = true; };
@@ -119,27 +122,43 @@ TEST(AGangThatTakesEveryAllowanceInTurn, CannotHideABurstOfOverflow) {
   EXPECT_THAT(take({.strike = 0, .burst = 3700ms}).verdicts, testing::Contains(testing::HasSubstr("m2")));
 }
 
-// docs/limits.md gives these figures.
 TEST(AGangThatTakesOnlyOutagesAndNormalOverflow, IsExcluded) {
   const Haul haul = take({.strike = 0});
   EXPECT_NEAR(haul.of_half_a_minute, 0.23, 0.01);
   EXPECT_NEAR(haul.of_ten_minutes, 0.028, 0.002);
+  EXPECT_THAT(haul.verdicts, is_excluded);
+}
+
+// docs/limits.md gives these figures.
+TEST(AGangThatTakesOneOutageOfEachLinkAndNormalOverflow, IsExcluded) {
+  const Haul haul = take({.strike = 0, .resets_each_link_once = true});
+  EXPECT_NEAR(haul.of_half_a_minute, 0.14, 0.01);
+  EXPECT_NEAR(haul.of_ten_minutes, 0.016, 0.002);
   known_bug("every-allowance", [&] { EXPECT_THAT(haul.verdicts, testing::Not(testing::IsEmpty())); });
 }
 
 // Each beside no more than goes unpunished, so that the long window does not stand in for the rule in question.
 TEST(AGangThatTakesEveryAllowanceInTurn, IsExcludedIfItOverdrawsAnyOfThem) {
-  ASSERT_THAT(take({.overflow = 0}).verdicts, testing::IsEmpty());
-  EXPECT_THAT(take({.before_outage = 1600ms, .strike = 0}).verdicts, is_excluded);
-  EXPECT_THAT(take({.between_outages = 90s, .strike = 0}).verdicts, is_excluded);
-  EXPECT_THAT(take({.strike = 160, .overflow = 0}).verdicts, is_excluded);
-  EXPECT_THAT(take({.strike = 10, .between_strikes = 70s, .overflow = 0}).verdicts, is_excluded);
-  EXPECT_THAT(take({.strike = 0, .overflow = 0.013}).verdicts, testing::Contains(testing::HasSubstr("m2")));
+  const auto verdicts_for = [](Appetite appetite) {
+    appetite.resets_each_link_once = true;
+    return take(appetite).verdicts;
+  };
+  ASSERT_THAT(verdicts_for({.overflow = 0}), testing::IsEmpty());
+  EXPECT_THAT(verdicts_for({.before_outage = 1600ms, .strike = 0}), is_excluded);
+  EXPECT_THAT(verdicts_for({.strike = 160, .overflow = 0}), is_excluded);
+  EXPECT_THAT(verdicts_for({.strike = 10, .between_strikes = 70s, .overflow = 0}), is_excluded);
+  EXPECT_THAT(verdicts_for({.strike = 0, .overflow = 0.013}), testing::Contains(testing::HasSubstr("m2")));
+  // Resets that lose next to nothing overdraw only the budget of outages.
+  ASSERT_THAT(take({.before_outage = 0s, .strike = 0}).verdicts, testing::IsEmpty());
+  EXPECT_THAT(take({.before_outage = 0s, .between_outages = 90s, .strike = 0}).verdicts, is_excluded);
 }
 
 // One longer outage costs the whole budget, and takes less than the four above.
 TEST(AGangThatClaimsALongLink, TakesNoMoreThanWithAShortOne) {
-  EXPECT_THAT(take({.before_outage = 1600ms, .strike = 0, .claims_a_long_link = true}).verdicts, is_excluded);
+  Appetite greedy{.before_outage = 1600ms, .strike = 0, .claims_a_long_link = true};
+  EXPECT_THAT(take(greedy).verdicts, is_excluded);
+  greedy.resets_each_link_once = true;
+  EXPECT_THAT(take(greedy).verdicts, is_excluded);
   Appetite appetite{.before_outage = 2900ms, .strike = 0, .claims_a_long_link = true, .has_one_outage = true};
   EXPECT_THAT(take(appetite).verdicts, testing::IsEmpty());
   appetite.before_outage = 4s;

@@ -34,7 +34,7 @@ TEST(ADropperWhoseJudgeRestarts, IsExcludedWithinAMinuteIfItBeginsAtTheWorstTime
   };
   EXPECT_LE(verdict_s(40s), kMinute);
   const double after_a_late_restart = verdict_s(49s);
-  known_bug("late-verdicts", [&] { EXPECT_LE(after_a_late_restart, kMinute); });
+  EXPECT_LE(after_a_late_restart, kMinute);
 }
 
 TEST(ADropperThatPleadsOverflowOnAThinSegment, IsExcludedWithinAMinute) {
@@ -55,14 +55,22 @@ TEST(ADropperThatIsPardonedBeforeItsVerdict, IsExcludedWithinAMinute) {
   scenario::Scenario scenario = open_scenario("late-verdicts-pardon");
   const double with_the_pardon = latest_verdict_s(scenario);
   EXPECT_LE(with_the_pardon, seconds(*scenario.events[1].at - *scenario.events[0].at) + kMinute);
-  known_bug("late-verdicts", [&] { EXPECT_LE(with_the_pardon, kMinute); });
+  EXPECT_LE(with_the_pardon, kMinute);
   scenario.events.pop_back();
   EXPECT_LE(latest_verdict_s(scenario), kMinute);
 }
 
 TEST(APairThatBlacksOutEveryTwoMinutes, IsExcludedWithinAMinuteOfTheSecondTime) {
   const double verdict_s = time_to_a_verdict_at(play("rare-blackouts"), "c");
-  known_bug("rare-blackouts", [&] { EXPECT_LE(verdict_s, 125 + kMinute); });
+  EXPECT_LE(verdict_s, 125 + kMinute);
+}
+
+TEST(APairThatBlacksOutEveryElevenMinutes, IsExcludedWithinAMinuteOfTheSecondTime) {
+  scenario::Scenario scenario = open_scenario("rare-blackouts");
+  scenario.events.at(1).attack.off = 659s;
+  scenario.duration = 770s;
+  const double verdict_s = time_to_a_verdict_at(play(scenario), "c");
+  known_bug("rare-blackouts", [&] { EXPECT_LE(verdict_s, 660 + kMinute); });
 }
 
 // Each holds packets for less than would cost it a verdict.

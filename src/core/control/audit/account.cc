@@ -1,5 +1,6 @@
 #include "control/audit/account.h"
 
+#include "base/search.h"
 #include "boundary/long_routes.h"
 #include "control/ledger/naming.h"
 
@@ -286,7 +287,16 @@ void Accounts::compare(Segment& segment, Span span, const pb::Summary& ours, con
   if (span.first < from) return write_off(segment, {span.first, std::min(from, span.end)});
   segment.ignored = Instant::max();
   if (segment.late_news && is_grave(segment, span, ours, theirs, overflow_reports)) credit_late_news(segment, span);
-  enforce(segment, judge_of(segment, span).on_summaries(ours, theirs, overflow_reports));
+  const Judgement judgement = judge_of(segment, span).on_summaries(ours, theirs, overflow_reports);
+  enforce(segment, judgement);
+  if (judgement.lost_in_outages > 0s) report_outage(segment.route, span, judgement.lost_in_outages);
+}
+
+void Accounts::report_outage(const Route& route, Span span, Duration lost) {
+  const routing::Topology& topology = context_.topology;
+  const auto hop =
+      find_hop(route, [&](RouterId a, RouterId b) { return !topology.was_up_since(a, b, began(span.first)); });
+  if (hop) penalty_.report(route, {*hop, topology.failed_at(route[*hop], route[*hop + 1]), lost});
 }
 
 // Neither end forgets an interval that we have not settled, as the two age their entries alike.

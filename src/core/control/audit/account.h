@@ -65,6 +65,7 @@ class Accounts {
   void credit_late_news(count::Segment& segment, count::Span span) const;
   void credit_outage(count::Segment& segment) const;
   void charge_outage(count::Segment& segment) const;
+  void report_outage(const Route& route, count::Span span, Duration lost);
   void refund_planned_restart(count::Segment& segment) const;
   void limit_outage(count::Segment& segment, bool is_up) const;
   void forget_old(count::Segment& segment) const;

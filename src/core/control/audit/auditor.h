@@ -19,6 +19,7 @@ struct Auditor {
         copy_tester(context, table),
         investigation(context, table, tracer, listener, copy_tester) {
     tracer.set_on_loss([this](auto&&... loss) { investigation.on_loss_found(loss...); });
+    tracer.set_on_silence([this](std::span<const RouterId> rest) { exchange.watchlist().on_silence(rest); });
     context.ledger.set_annotate([this](verdict::Declaration& declaration) { annotate(declaration); });
   }
   Auditor(const Auditor&) = delete;

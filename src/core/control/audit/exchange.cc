@@ -87,7 +87,10 @@ bool restore_by(const Segment* segment, Summary& answer) {
 }  // namespace
 
 void Exchange::poll() {
-  if (turns_.due(context_.clock.now())) resends_.clear();
+  if (turns_.due(context_.clock.now())) {
+    resends_.clear();
+    watchlist_.forget_old();
+  }
   withheld_verdicts_.poll();
   keep_accounts();
 
@@ -115,7 +118,7 @@ void Exchange::keep_accounts() {
 
 // An accused router may be harming all that it forwards, so its thin segments do not save up. Nor does one with a
 // debit, a doubt or a recent burst. Nor, while this router has time to spare, one that is near the end of its
-// allowance, or the first interval after a restart, which has cost time already.
+// allowance or on the watchlist, or the first interval after a restart, which has cost time already.
 std::optional<Span> Exchange::due(const Segment& segment) const {
   const MeshTime late = context_.clock.packet_time() - segment.opening_delay();
   const Interval end = count::interval_of(late);
@@ -130,11 +133,12 @@ std::optional<Span> Exchange::due(const Segment& segment) const {
   const auto is_accused = [&](RouterId router) { return context_.ledger.excluded().is_in_accusation(router); };
   const Turn turn(segment.route, context_.self.certificate.mesh_size);
   const bool has_turn = is_thin(segment, span) ? turn.ends_saving(span) : late >= start_of(end) + turn.delay_if_thick();
-  const bool is_worth_it =
-      is_cut || span.end - span.first >= limits::kThinIntervals || has_turn || turn.is_past(segment) ||
-      is_in_trouble(segment, span) || std::ranges::any_of(segment.route, is_accused) ||
-      (!context_.links.overload().has(link::kLagging) &&
-       (span.first <= segment_counters_.counted_from() || is_using_up_its_allowance(segment, span)));
+  const bool is_worth_it = is_cut || span.end - span.first >= limits::kThinIntervals || has_turn ||
+                           turn.is_past(segment) || is_in_trouble(segment, span) ||
+                           std::ranges::any_of(segment.route, is_accused) ||
+                           (!context_.links.overload().has(link::kLagging) &&
+                            (span.first <= segment_counters_.counted_from() ||
+                             is_using_up_its_allowance(segment, span) || watchlist_.has(segment.route)));
   return is_worth_it ? std::optional(span) : std::nullopt;
 }
 

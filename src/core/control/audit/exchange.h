@@ -18,6 +18,7 @@
 #include "control/audit/admissions.h"
 #include "control/audit/backlogs.h"
 #include "control/audit/stalls.h"
+#include "control/audit/watchlist.h"
 #include "control/audit/withheld_verdicts.h"
 #include "control/context.h"
 #include "control/ledger/summary.h"
@@ -43,10 +44,12 @@ class Exchange {
 
   void on_message(RouterId from, const pb::Exchange& message);
   void poll();
+  Watchlist& watchlist() { return watchlist_; }
   bool sees_outage() const { return accounts_.sees_outage(); }
   void forgive(RouterId router) {
     const auto held = context_.counts.hold();
     accounts_.forgive(router);
+    watchlist_.on_pardon(router);
     forget_withheld_verdicts({router}, Instant::max());
   }
   void forget_withheld_verdicts(const Route& part, Instant until) { withheld_verdicts_.forgive(part, until); }
@@ -79,6 +82,7 @@ class Exchange {
   const Stalls& stalls_;
   Accounts accounts_;
   WithheldVerdicts withheld_verdicts_;
+  Watchlist watchlist_{context_.clock};
   Edit edit_;
   Ticker turns_{limits::kSummaryInterval};
   // By thickness, in steps of eight times the packets. The queues take turns, so a crowd keeps only its like waiting.

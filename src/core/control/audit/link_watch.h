@@ -37,12 +37,13 @@ class LinkWatch {
   }
 
   // Once a second. Whether links that failed together left this router in a smaller partition than a neighbour's. It is
-  // then the smallest thing that explains them, although it has stayed up.
+  // then the smallest thing that explains them, although it has stayed up. Otherwise they may be blackouts.
   bool was_cut_off(const routing::Topology& topology) {
     if (lost_.empty() || clock_.now() < first_lost_ + limits::kDeathKnown) return false;
     const auto has_failed = [&](RouterId a, RouterId b) {
       return topology.failed_at(a, b) >= first_lost_ - limits::kDeathKnown;
     };
+    charge_blackouts(topology);
     return is_in_smaller_partition(topology, std::exchange(lost_, {}), has_failed);
   }
 
@@ -67,6 +68,19 @@ class LinkWatch {
   }
 
  private:
+  // On the only way, no packet enters a segment while its link is down, so no account sees what that costs. Only the
+  // larger side says so: to a router that is cut off itself, every neighbour seems to have been the only way.
+  void charge_blackouts(const routing::Topology& topology) {
+    const std::vector<RouterId> joined = routing::joined_to(topology, self_);
+    if (2 * joined.size() <= topology.size()) return;
+    const auto is_cut_off = [&](RouterId router) { return !std::ranges::binary_search(joined, router); };
+    for (const RouterId neighbor : std::set(lost_.begin(), lost_.end())) {
+      const Instant failed = topology.failed_at(self_, neighbor);
+      if (is_cut_off(neighbor) && std::ranges::any_of(topology.node(neighbor).edges, is_cut_off, &routing::Edge::to))
+        penalty_.report({self_, neighbor}, {0, failed, clock_.now() - failed});
+    }
+  }
+
   bool may_have_stepped(RouterId neighbor) const {
     const link::Neighbor* link = links_.find(neighbor);
     if (!link || !link->has_session() || link->state() == link::State::kUp) return false;

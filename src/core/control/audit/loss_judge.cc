@@ -121,6 +121,7 @@ Judgement LossJudge::on_summaries(const pb::Summary& ours, const pb::Summary& th
   const bool is_excused =
       pleaded <= normal || (has_room_for(pleaded) && take_burst(theirs.arrived(), pleaded - normal));
   if (!is_excused && object()) return judgement_;
+  judgement_.lost_in_outages = lost_in_outages(theirs.arrived(), overflow_reports);
   // Had it dropped so many, one of the inner routers would have declared itself by now, if it were correct and knew.
   const bool is_undeclared = !is_excused && static_cast<double>(pleaded) >
                                                 limits::kFewPackets * static_cast<double>(segment_.route.size() - 2);
@@ -259,6 +260,18 @@ bool LossJudge::object() {
     if (!std::exchange(entry.is_doubted, true)) entry.questions = entry.held = 0;
   }
   return true;
+}
+
+// Most of what is credited for an outage has arrived all the same. A segment that is young has no usual rate yet.
+Duration LossJudge::lost_in_outages(const pb::Summary::Count& arrived, OverflowReports overflow_reports) const {
+  const int64_t credited = sum(entries_, &Entry::in_outages);
+  if (credited == 0) return {};
+  const auto unbarred = [](const Entry& entry) { return transmitted(entry) - entry.barred; };
+  const int64_t lost = std::min(credited, shortfall(entries_, span_.first, unbarred, arrived.by_interval()) -
+                                              overflow_reports.declared - overflow_reports.undeclared);
+  const std::span<const Entry> window = entries_in(Window::kHalfMinute, segment_, span_);
+  if (lost < limits::kLeastLoss || window.empty()) return {};
+  return Duration(limits::kSummaryInterval) * std::ssize(window) * lost / std::max(sum(window, transmitted), lost);
 }
 
 void LossJudge::mark_settled() {

@@ -38,7 +38,8 @@ struct Judgement {
     std::optional<count::Interval> clean_from;  // if the loss is known to have ended
   };
   absl::InlinedVector<Charge, 2> charges;
-  int debits = 0;  // how many were entered
+  int debits = 0;              // how many were entered
+  Duration lost_in_outages{};  // as in audit/outages.h
 };
 
 // Judges one span of one segment, once. Each question marks in the entries what it has settled.
@@ -68,6 +69,7 @@ class LossJudge {
   bool has_room_for(int64_t overflow) const;
   bool take_burst(const pb::Summary::Count& arrived, int64_t excess);
   bool object();
+  Duration lost_in_outages(const pb::Summary::Count& arrived, OverflowReports overflow_reports) const;
   void mark_settled();
   void settle(int64_t lost, Shown shown, int64_t guaranteed_lost = 0);
   void debit(int64_t lost, Shown shown);

@@ -24,6 +24,7 @@ enum class Offence : uint8_t {
   kSurplus,
   // What audit/account.h sees of a segment's links, and audit/withheld_verdicts.h hears from its other end.
   kTooManyOutages,
+  kBlackouts,
   kUsedWhileDown,
   kLossyAtOtherEnd,
   // What a router sees of its own links.
@@ -72,6 +73,7 @@ inline constexpr auto kSanctions = [] {
       {kUnreachable, kDecisive, kUnstable, kLongProbation, "its links fail whenever a summary is due"},
       {kSurplus, kDecisive, kLossy, kLongProbation, "more packets come out of it than went in"},
       {kTooManyOutages, kDecisive, kUnstable, kLongProbation, "its links keep failing"},
+      {kBlackouts, kDecisive, kUnstable, kShortProbation, "it has blacked out again"},
       {kUsedWhileDown, kDecisive, kUnstable, kShortProbation,
        "packets keep arriving by a link that is said to be down"},
       {kLossyAtOtherEnd, kDecisive, kLossy, kLongProbation,

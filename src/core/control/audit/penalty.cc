@@ -32,7 +32,7 @@ void Penalty::Figure::add(Instant now, double amount) {
 bool Penalty::Account::has_offended_after(Instant when) const {
   const Instant failed = cuts.value > 0 ? std::max(cuts.updated, failures.last_offence) : failures.last_offence;
   return (strikes.value > 0 && strikes.updated > when) || (failures.value > 0 && failed - kFailureUnnoticed > when) ||
-         probation.offended > when;
+         outages.last_failure() > when || probation.offended > when;
 }
 
 std::optional<Offence> Penalty::Account::score(Offence offence, Instant when, Instant now) {
@@ -94,10 +94,17 @@ void Penalty::report(const Route& subject, Offence offence, Instant when, Shown 
   give_verdict(subject, account, *decisive);
 }
 
+void Penalty::report(const Route& subject, const Outage& outage) {
+  if (is_fit_to_judge(outage.failed, Shown::kByWaiting) && account_of(subject).outages.add(outage))
+    report(subject, Offence::kBlackouts, outage.failed, Shown::kByWaiting, outage.failed);
+}
+
 void Penalty::give_verdict(const Route& subject, Account& account, Offence offence) {
   const Instant now = clock_.now();
   const Sanction sanction = sanction_for(offence);
-  if (offence != Offence::kTooManyOutages) {
+  const bool is_overdraft =
+      offence == Offence::kTooManyOutages || (offence == Offence::kBlackouts && subject.size() > 2);
+  if (!is_overdraft) {
     account.only_overdrawn_since.reset();
   } else if (now >= account.probation.until) {
     account.only_overdrawn_since = now;
@@ -150,7 +157,7 @@ std::vector<Route> Penalty::review(std::span<const verdict::Declaration> declare
   std::erase_if(accounts_, [&](const auto& entry) {
     const Account& account = entry.second;
     const Instant offended = std::max({account.strikes.updated, account.failures.updated, account.probation.until});
-    return !latest.contains(entry.first) &&
+    return !latest.contains(entry.first) && account.outages.last_failure() < now - Outages::kMemory &&
            now > offended + std::max<Duration>(4 * limits::kPenaltyHalfLife, account.probation.length);
   });
   return passed;

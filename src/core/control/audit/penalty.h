@@ -7,6 +7,7 @@
 
 #include "boundary/overload.h"
 #include "control/audit/offences.h"
+#include "control/audit/outages.h"
 #include "control/ledger/ledger.h"
 
 namespace tallymesh::audit {
@@ -32,6 +33,8 @@ class Penalty {
   // reported more than once. A loss may have gone on until now, unless it is known to have `ended` before.
   void report(const Route& subject, Offence offence, Instant when, Shown shown = Shown::kByWaiting,
               Instant ended = Instant::max());
+  // Likewise, once it is known what a failure has cost. Its hop is counted from this router.
+  void report(const Route& subject, const Outage& outage);
 
   // About once a second. Of this router's verdicts in force, those that have passed their probation.
   std::vector<Route> review(std::span<const verdict::Declaration> declared);
@@ -67,6 +70,7 @@ class Penalty {
     Figure failures;
     Figure cuts;      // their part of the failures
     int episode = 0;  // failures, each soon after the one before
+    Outages outages;
     Probation probation;
     std::optional<Instant> only_overdrawn_since;
 

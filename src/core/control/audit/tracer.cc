@@ -239,7 +239,10 @@ void Tracer::poll() {
   std::erase_if(contradicted_, [&](const auto& entry) { return now - entry.second > kFollowUpTime; });
   std::erase_if(open_, [&](const auto& entry) {
     // If the deadline passed while this router was stalled, the silence may have been its own.
-    if (entry.second.deadline <= now && now - entry.second.deadline < limits::kStall) conclude(entry.second);
+    if (entry.second.deadline <= now && now - entry.second.deadline < limits::kStall) {
+      on_silence_(std::span(entry.second.trail).subspan(entry.second.hop));
+      conclude(entry.second);
+    }
     return entry.second.deadline <= now;
   });
 }

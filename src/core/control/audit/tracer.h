@@ -18,12 +18,14 @@ class Tracer {
   using OnTrouble = std::function<void(const Route& route, size_t hop, bool is_contradiction, std::string_view why)>;
   // Also for the asker, and only for its records: the packet of its own statement got no further than that link.
   using OnLoss = std::function<void(const pb::Statement& own, size_t hop, bool is_contradiction)>;
+  using OnSilence = std::function<void(std::span<const RouterId> rest)>;  // of the route, from this router on
   using Edit = std::function<void(Bytes subject, pb::Statement&)>;
 
   Tracer(control::Context& context, Penalty& penalty, OnTrouble on_trouble)
       : context_(context), penalty_(penalty), on_trouble_(std::move(on_trouble)) {}
 
   void set_on_loss(OnLoss on_loss) { on_loss_ = std::move(on_loss); }
+  void set_on_silence(OnSilence on_silence) { on_silence_ = std::move(on_silence); }
   // Sees each statement before it is signed.
   void set_edit(Edit edit) { edit_ = std::move(edit); }
 
@@ -96,6 +98,7 @@ class Tracer {
   Penalty& penalty_;
   OnTrouble on_trouble_;
   OnLoss on_loss_ = [](const pb::Statement&, size_t, bool) {};
+  OnSilence on_silence_ = [](std::span<const RouterId>) {};
   Edit edit_;
   std::map<std::string, Open> open_;       // by the digest of our statement
   std::map<std::string, Instant> served_;  // openings, which an attacker could replay to spend the asker's budget
