@@ -46,9 +46,9 @@ In the mesh of tests/sim/relapse_test.cc, with a cut 2 s after each return, the 
 | with acquittals for any suspect | 3, 9, 13, 49, 193 |
 
 That test failed, and was first rewritten to let two relapses use up the copies. A second reader refused that: the test was right, and a protection was lost.
-So copies acquit no router that is suspected for its links' failures, and the test is back as it was.
+So copies acquit no router that is suspected for its links' failures, and the test is back as it was. Later they were [let in after its pause](false-suspects.md).
 
-**A cost.** The starving scenario `fuzz-53` failed on 19 of 36 seeds before this release's work on speed, on 32 with acquittals for any suspect, and on 25 with none. That is within its record. The rest of the rise is not traced.
+**A cost.** The starving scenario `fuzz-53` failed on 19 of 36 seeds before this release's work on speed, on 32 with acquittals for any suspect, and on 25 with none. That is within its record. [It was traced later](false-suspects.md#fuzz-53).
 
 ## What is left
 

@@ -41,3 +41,5 @@ The bystander's scenario passed on real processes, but shunning can [overfill a 
 Row 7's victim now loses 24% in place of 5%. In the simulator that came with the sharing of a link [among ingresses first](starving-streams.md), presumably since the dropper's junk gets a share of its own.
 
 **In random runs.** In seed 91003046 such a dropper takes every packet that is not protected. Its victims are protected after 4 s, and one loses 4 s more when its ingress restarts. It gets no exclusion on 6 seeds of 6; without that restart the harm is too short for the check.
+
+**Weighed again,** with the rule that a segment's loss is not forgotten: see [patient attackers](../patient-attackers.md#what-the-rule-does-not-reach).

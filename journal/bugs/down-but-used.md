@@ -34,3 +34,5 @@ The [backstop](every-allowance.md) leaves it out for the same reason: to count w
 By reading, endless rivals share the origin's budget for relaying, and no looped route lets a report pass for an arrival by a sound segment. The two shortened tests still end after their limit, and their controls fail if the account charges nothing.
 
 Another read that mend. Answers cannot go back and forth, as only the lesser rival gets one. Read, not shown: rivals also outlast the partition if the link on which they differ is down at its other end just then, and comes up later.
+
+**Weighed again,** with the rule that a segment's loss is not forgotten: see [patient attackers](../patient-attackers.md#what-the-rule-does-not-reach).

@@ -1,7 +1,7 @@
 # every-allowance: attackers take each of the account's allowances in turn
 
 **State:** partly fixed; the rest was tried and failed.
-**Known issue:** A dropper that resets a link after each second of total loss gets no verdict for three or four such outages, so two routers in a row can drop 18% of a segment's packets for 30 s.
+**Known issue:** A dropper that resets another link of a segment after each second of total loss gets no verdict for one such outage on each, so two routers in a row can drop 14% of a segment's packets for 30 s.
 
 **How it showed.** `bench/unpunished.py` [searched for the best plan](../earlier-results/unpunished.md).
 
@@ -24,3 +24,12 @@ On a segment of under 13 packets a second, 2% of 30 s is within the 4 packets th
 
 **Second reader.** A tester overloaded real meshes without an attacker, steadily and in bursts of 1.5 and 4 s, beside thin streams, and with crashes and pauses. Routers became `congested`, and nothing was excluded. The gang itself was played only in the simulator.
 The three edited tests are as strict: each now demands a verdict on a gang that takes the same or less, and `AnAccount` covers the burst of two intervals that was dropped. They had lost their control, a gang that takes a strike within its allowance and gets no verdict, and the tester put one back.
+
+## Remembered outages
+
+**Fix.** [A link's second costly outage](../patient-attackers.md) gives a verdict. So the gang that resets one link again and again is excluded, and `AGangThatTakesOnlyOutagesAndNormalOverflow` has lost its mark.
+
+**What is left.** One outage of each link. That is what three routers that crash in turn look like, and row 30 forbids a verdict for it. With normal overflow the gang takes 13.7% of 30 s and about 1.6% of ten minutes, where it took 23% and 2.8%.
+`AGangThatTakesOneOutageOfEachLinkAndNormalOverflow` is expected to fail. The search of `bench/unpunished.py` was not run again.
+
+**Edited tests.** `IsExcludedIfItOverdrawsAnyOfThem` had the old plan as its control, and that is excluded. Its cases use the new plan, so that the new rule stands in for none of them. The budget of outages is tried with resets that lose nothing, and has a control of its own.

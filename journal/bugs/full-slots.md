@@ -33,3 +33,5 @@ A tester read the second fix, and found no merger that a full set of slots could
 
 **Third fix.** Each link has [a slot of its own](flapping-links-shield-a-dropper.md), so decoys behind other links delay nothing: `AHoldoff.WaitsForNoDecoysBehindOtherLinks`. The tests of the queue now fill that slot first.
 To end the rest, that slot would have to hold a verdict on the link itself, which covers every segment behind it. A liar three hops away could then have each of a judge's sound links excluded, so that was not built.
+
+**Weighed again,** with the rule that a segment's loss is not forgotten: see [patient attackers](../patient-attackers.md#what-the-rule-does-not-reach).

@@ -1,7 +1,6 @@
 # home-through-the-unstable: a victim's home ran through an attacker that was `unstable`
 
-**State:** partly fixed; the rest was tried and failed.
-**Known issue:** A victim of a compromised router that alters packets and resets its links is now and then harmed for over 30 s, though a clean way exists.
+**State:** partly fixed; the rest was tried and failed. What is left is [between-two-attackers](between-two-attackers.md).
 
 **How it showed.** In random scenario 2012381 a victim's home ran through a router that was `unstable` as a whole and altered every packet, beside a
 clean way. After the first mend the scenario still failed on 3 to 8 of seeds 1 to 24.
@@ -43,3 +42,10 @@ Neither is kept. The first by itself is the lead.
 A second reader found that nothing then bounded how often the scenario fails on other seeds, or checked their blame. `Fuzz.AVictimSeldomStaysWithAnAttackerThatIsUnstable` does, with the same record of 6 in 700.
 
 **Unfinished.** A patch that mends part of this, with its numbers, is on [another page](between-two-attackers.md#unfinished-rules-for-three-other-bugs).
+
+## A failure under traffic that came for relief
+
+**Fix.** If an `unstable` link fails under a bucket that took it for relief, its ends are suspects. An honest one is [tried again after its pause](../false-suspects.md), which the earlier attempts lacked.
+`StarvingTrafficDoesNotKeepGoingBackToAnUnstableRouterThatFailsUnderIt` has lost its mark.
+
+The scenario failed on under one seed in a hundred, and too few were run to show that it no longer does. So its count over seeds stays as it is, under the name of the other bug of routers that reset their links.

@@ -32,3 +32,5 @@ Loss within floors now counts as lasting loss too, so `ADropperAmidAShortage.IsE
 At 100 packets a second it took 66 s, as a thin segment's first summary saves up intervals and counted as one. That is mended: see above.
 
 A tester found that `...ThoughItCallsItselfCongested` only lost its mark. In the simulator, a dropper that lagged too was `unstable` after 46 s, and its victim, which had another way, lost nothing in the two minutes after.
+
+**Weighed again,** with the rule that a segment's loss is not forgotten: see [patient attackers](../patient-attackers.md#what-the-rule-does-not-reach).

@@ -1,7 +1,7 @@
 # late-verdicts: a verdict comes after more than a minute
 
 **State:** partly fixed; the rest was tried and failed.
-**Known issue:** A silent dropper on a thin segment is excluded later than 60 s if the router that judges it restarts over 25 s after it began, and so is one that pleads overflow on a segment of a few packets a second, where it may never be, or on a thin one while a pardon or a link failure wipes out what it has dropped so far, and one that is pardoned before its verdict while it frames its neighbours and floods the egress with invented packets.
+**Known issue:** A dropper that pleads overflow on a segment of a few packets a second is excluded later than 60 s, or never; so may be one on a thin segment while a link failure wipes out what it has dropped so far.
 
 **How it showed.** In random runs: seeds 2003929 and 2010777 (a restart), 2011703 and 2012661 (thin segments), and `seed-5000426` on 6 of 64 other seeds. 5550113 and 8101054 were not traced.
 
@@ -37,3 +37,10 @@ A tester ran `ADropperThatIsPardonedBeforeItsVerdict`. It is an addition that lo
 **In random runs.** In seed 91002808 a dropper that says it is `congested` is left by most of its traffic, takes 30% of the rest, at most 6 packets of a segment in 10 s, and is never excluded (2 seeds of 6).
 In seed 91003216 an attacker holds 5% of a stream until it expires, frames its neighbours and invents packets, and is pardoned 13 s later. Its verdict comes after 67 to 72 s on 6 seeds of 6, and after 27 to 32 s without the pardon.
 On its own seed that is 58 s after the pardon, and it holds if either the framing or the inventing is left out. Why the second verdict takes twice as long as a first was not found, and no fix was tried. `seed-91003216` is expected to fail.
+
+## A watchlist
+
+**Fix.** A thin segment [does not save up](../patient-attackers.md#the-watchlist) after the pardon of an inner router, or after a trace along it went unanswered.
+The silent dropper's verdict comes within 50 s wherever the restart falls, of seven times that were tried, where it took up to 65 s. The pardoned one's takes at most 49 s on eight seeds, where it took 64 s. Both tests have lost their marks.
+`seed-91003216` holds on its own seed and on 1 to 57, of which 52 failed, and has lost its line.
+The dropper at five packets a second is as late as before.

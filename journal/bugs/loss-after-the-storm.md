@@ -43,3 +43,5 @@ Tried again, only for egresses with no rescued customer: 1 of 8 seeds missed, wi
 
 **Traced.** A large claimed flow [bore all of a thin link's overload](../equal-parts.md), so the small flows that could have left it stayed. With that mended, the worst of 12 runs loses 3.9% where it lost 12%, and 2 miss the limit where 4 did.
 The test's ceiling and counts are unchanged.
+
+**Traced again.** On some seeds [the hub is suspected for a crash](../false-suspects.md), and traffic then kept off it for good. That is mended. On others a stream that takes 30% of its links loses a few percent with no suspect at all, as every way to its egress is full.

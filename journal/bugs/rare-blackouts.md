@@ -1,7 +1,7 @@
 # rare-blackouts: blackouts that end in a reset go unpunished if they are rare
 
-**State:** impossible.
-**Known issue:** A router that drops everything for a second or more and then resets its link is excluded late or never, if it does so only every two minutes or less often.
+**State:** partly fixed; the rest is impossible.
+**Known issue:** A router that drops everything for a second or more and then resets a link gets no verdict, if it does so less often than every ten minutes on that link.
 
 **How it showed.** Row 6 of `testbed/promises/promise-check`: 4 s in every 120, on the only way, cost 3.5% and was excluded after 240 s. Two routers that reset the link between them never are.
 
@@ -17,3 +17,9 @@ Promise 1 calls the first only a failed link. Any ration has a pace just within 
 
 **Second reader.** A tester finds the argument sound for promise 2 to its letter: one second in 30 is over 2%, it looks like a cut, and no finite memory catches every pace.
 It does not show that the test's own demand cannot be met. A link that fails twice may be called `unstable`, so to exclude the second blackout after 125 s is a choice, and its price is the verdicts under **Tried**.
+
+## Remembered outages
+
+**Fix.** A judge [remembers for ten minutes what each link's outages have cost](../patient-attackers.md). The pair is `unstable` 22 s after its second blackout, and a router on the only way about 2 s into its second.
+
+**Test.** `APairThatBlacksOutEveryTwoMinutes` has lost its mark, and `ARouterOnTheOnlyWay` plays row 6. `APairThatBlacksOutEveryElevenMinutes` is expected to fail: the argument above holds for any memory.

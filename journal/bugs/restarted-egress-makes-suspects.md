@@ -16,3 +16,6 @@ No ingress then suspected its route, on 20 seeds. But after a planned restart it
 A lead: end the excuse with the egress's first report, or give the fetching a flag of its own.
 
 **Test.** `ARestartedEgress.MakesNoSuspectsOfTheRoutesToItWhileItFetchesTheCertificates` is expected to fail.
+
+**Tried again.** To excuse only missing reports, while the egress is drained and its link is under 30 s old. The test still failed: the egress also ignores the traces of an ingress that it does not know, and that silence makes a suspect of the router before it.
+To excuse the silence too would hide a dropper in that place, so it was not built.

@@ -1,7 +1,6 @@
 # silent-dropper-keeps-a-trickle: a thin route stays with a silent dropper until its verdict
 
-**State:** tried and failed.
-**Known issue:** In an overloaded mesh, a route of about one packet a second can stay with a silent dropper for 45 s, though a clean way exists, if a pardon puts off that dropper's verdict.
+**State:** fixed.
 
 **How it showed.** In random seed 91002807, and on one of five other seeds of it. A router drops 30% from 4 s on, answers nothing, and is pardoned at 20 s, before any verdict. One route loses a packet every two or three seconds, and first moves at 49 s. The verdict comes at 59 s.
 
@@ -18,4 +17,6 @@ Busier runs fill up again within a second, so the trickle has its turn only afte
 
 But with either, one or two cases of `ATwoFacedClock.DoesNotKeepASiteThatFollowedIt` lose 0.4 to 0.5%, against a limit of 0.2%. Its lured routers are freed by a trace, which may come later in the new order. That was not traced, and is the lead. Neither is kept.
 
-**Test.** The line of `seed-91002807` in `tests/sim/expected-failures.txt`.
+**Fix.** A pardon [no longer puts off the verdict](../patient-attackers.md#the-watchlist), which comes after 39 to 45 s and moves the trickle. The order of probes is unchanged.
+
+**Test.** `seed-91002807` failed on its own seed and 20 of seeds 1 to 57. It holds on all of them, and has lost its line in `tests/sim/expected-failures.txt`.

@@ -1,7 +1,7 @@
 # thin-victim-comes-home: a thin victim returned to its attacker
 
 **State:** partly fixed; the rest was tried and failed.
-**Known issue:** A victim of a few packets a second goes back to a dropper that pleads congestion, and can be harmed for over a minute, if its ingress sends over 100 packets a second in all to that egress, has many other thin routes that lose packets, or restarts.
+**Known issue:** A victim of a few packets a second goes back to a dropper that pleads congestion, and can be harmed for over a minute, if its ingress restarts or has many other thin routes that lose packets.
 
 **How it showed.** In the simulator, beside an empty and wider way: at 10 packets a second the harm lasted 76 to 122 s on 8 seeds of 8, and at 50 it lasted over a minute on one.
 
@@ -31,3 +31,12 @@ With one restart of the ingress it lasted 85 to 108 s.
 **Later.** The victim no longer returns after ten minutes, unless [copies have passed](../suspicion.md). Two more rules on that page mend both tests of `AThinVictim`, and are not yet in the router.
 
 **Unfinished.** A patch that mends part of this, with its numbers, is on [another page](between-two-attackers.md#unfinished-rules-for-three-other-bugs).
+
+## Beside a busy customer
+
+**Fix.** A queue spares low ranks. So one that drives a bucket off by dropping a packet whose rank is well below the mean is put in doubt, however much else goes to that egress.
+On 16 seeds the harm lasted over a minute on 1, against 10. In that one the victim had not come back: 81 s passed between its first two losses. `StaysAwayThoughAnotherCustomerSendsMoreToItsEgress` has lost its mark.
+
+**Tried for the restart.** [This patch](thin-victim-comes-home.patch), which applies to the commit that adds it, keeps up to 16 short doubts on disk, and mends that test.
+But `rolling-upgrade` then has 9, 10, 9 and 9 routers `congested`, at a limit of 8, and 7, 8 and 8 without it. Its doubts are all of honest queues, and the restarts are what ends them.
+To let the first heavy loss raise no doubt gave 8 and 10. It is not kept.

@@ -30,3 +30,6 @@ What a thin route has seen before its first loss is a few failed links, just as 
 But the neighbours of a router that has crashed twice have such links too. On nine seeds of `calm-after-storm`, which has no attacker, the mean `settled_loss` was 7.4% with it, and 1.7% without. It is not kept.
 
 **Tried once more.** To [remember a failed link for ten minutes](../acquittals.md#remembering-failures). It is not kept. The bug shows on only some seeds, so its test tries seeds from 1 until one fails.
+
+**And again,** with [cheaper false suspects](../false-suspects.md). With ten minutes of memory the harm lasted at most 90 s on seeds 1 to 8, where it lasts over 600 s on three.
+But an honest link that has flapped is then avoided long after its probation, which `ABlackoutEvery64Seconds` forbids. To remember only the failures of different links gained nothing. Neither is kept.
