@@ -112,7 +112,8 @@ def test_a_liar_speaks_only_for_routes_that_begin_with_it(mesh: SmallMesh) -> No
     def lie(request: Json, reply: Json) -> None:
         if request["command"] == "traffic":
             not_a_number = b"\0\0\xc0\x7f"
-            reply["traffic"] = (egress("ab") + egress("bc") + egress("ac") + egress("ad", not_a_number)).hex()
+            lies = egress("bc") + egress("ac") + egress("aba") + egress("ad", not_a_number)
+            reply["traffic"] = (egress("ab") + lies).hex()
 
     answer = whatif_until([*mesh.sockets(mesh.liar("a", lie), *NAMES[1:]), "--drain", "d"], lambda one: True)
     assert [(row["from"], row["to"], row["then_mbps"]) for row in answer["links"]] == [("a", "b", 1.049)]

@@ -121,8 +121,8 @@ void Network::add_traffic(const std::string& ingress, const pb::Traffic& traffic
     if (egress.shares().empty() || egress.shares_size() > static_cast<int>(count) || count > limits::kMostBuckets)
       continue;
     const Route first = wire::route_of(egress.shares(0).routers());
-    if (first.size() < 2 || first.front() != id_of(ingress) || !routers_.contains(first.back()) ||
-        !egresses.insert(first.back()).second)
+    if (first.size() < 2 || first.front() != id_of(ingress) || first.back() == first.front() ||
+        !routers_.contains(first.back()) || !egresses.insert(first.back()).second)
       continue;
     Demand& demand = demands_.emplace_back(Demand{first.front(), first.back()});
     for (const std::string& name : egress.customers()) {
