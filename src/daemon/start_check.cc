@@ -12,6 +12,7 @@
 #include "daemon/kernel/source_addresses.h"
 #include "daemon/net/udp_socket.h"
 #include "daemon/service_user.h"
+#include "daemon/store/journal.h"
 #include "daemon/store/mark.h"
 
 namespace tallymesh {
@@ -88,7 +89,8 @@ void require_device(const DaemonConfig& config) {
 
 void require_files(const DaemonConfig& config) {
   require_folder("state_dir", config.state_dir);
-  for (const char* name : {"store.db", "store.db-wal"}) require_writable("state_dir", config.state_dir / name);
+  for (const std::string suffix : {"", "-wal", Journal::kSuffixes[0], Journal::kSuffixes[1]})
+    require_writable("state_dir", config.state_dir / ("store.db" + suffix));
   require_writable("events", config.events);
   require_folder("evidence_dir", config.evidence_dir);
   if (Mark::is_in_memory(config.mark)) require_folder("mark", config.mark.parent_path());

@@ -119,6 +119,7 @@ OWN_FOLDER = "install -d -o tallymesh -g tallymesh"
     ("chown root /etc/tallymesh/router.key", 2, "router.key"),
     ("chown root /etc/tallymesh/operator.pub", 2, "operator.pub"),
     (f"{OWN_FOLDER} /var/lib/tallymesh; touch /var/lib/tallymesh/store.db", 3, "store.db"),
+    (f"{OWN_FOLDER} /var/lib/tallymesh; touch /var/lib/tallymesh/store.db-ahead-2", 3, "store.db-ahead-2"),
     (f"{OWN_FOLDER} /var/log/tallymesh; touch /var/log/tallymesh/events.jsonl", 3, "events.jsonl"),
     ("echo 'mark: /run/mark' >> /etc/tallymesh/tallyd.yaml", 3, "'mark'"),
     ("sed -i s,/var/lib/tallymesh,/var/lib/other, /etc/tallymesh/tallyd.yaml", 3, "/var/lib/other"),
