@@ -72,9 +72,9 @@ def test_a_router_holds_sends_and_signs_no_more_than_recorded_through_the_attack
     router_seconds = routers * scenario["duration_s"]
     expect_within(0.3, segments=(totals["segments"] / routers, 260),
                   control_bytes_a_second=(totals["control_bytes"] / router_seconds, 12400),
-                  signatures_a_second=((totals["signatures"] + totals["signature_checks"]) / router_seconds, 8.7))
+                  signatures_a_second=((totals["signatures"] + totals["signature_checks"]) / router_seconds, 7.8))
     with (tmp_path / "run" / "costs.csv").open() as costs:
         in_attacks = [row for row in csv.DictReader(costs) if 15 <= int(row["second"]) < 30]
-    recorded = {"checks": 59, "syncs": 25, "searches": 66, "record_count": 145}  # for each router
+    recorded = {"checks": 59, "syncs": 25, "searches": 66, "record_count": 132}  # for each router
     expect_within(0.5, **{name: (sum(int(row[name]) for row in in_attacks) / routers, figure)
                           for name, figure in recorded.items()})

@@ -132,28 +132,14 @@ TEST_F(AnOverloadState, OnASharedCoreAmidAShortageShedsOnUntilUnderAQuarterOfIts
   const auto wait_long_every = [&](int short_polls) {
     for (int poll = 0; poll < 2000; ++poll) {
       overload_.on_witness(wire::router_id(poll % 2), 1);
-      poll_after(poll % (short_polls + 1) == 0 ? 150ms : 25ms);
+      poll_after(poll % (short_polls + 1) == 0 ? 60ms : 20ms);
     }
     return overload_.admitted_fraction();
   };
-  EXPECT_EQ(wait_long_every(12), 1);  // a third of the time does not begin it
-  EXPECT_LT(wait_long_every(2), 0.1);
-  EXPECT_LT(wait_long_every(12), 0.1);
-  EXPECT_EQ(wait_long_every(24), 1);
-}
-
-TEST_F(AnOverloadState, OnASharedCoreShedsNothingForTheLongTurnsOfAFewFloods) {
-  shares_core_ = true;
-  for (int poll = 0; poll < 15; ++poll) poll_after(80ms);
-  EXPECT_EQ(overload_.admitted_fraction(), 1);
-}
-
-TEST_F(AnOverloadState, OnASharedCoreTakesAllBackSoonAfterItsLastLongWaitThoughNeighboursStillSeeAShortage) {
-  shares_core_ = true;
-  for (int poll = 0; poll < 10; ++poll) poll_after(150ms);
-  ASSERT_LT(overload_.admitted_fraction(), 0.1);
-  for (int poll = 0; poll < 70; ++poll) overload_.on_witness(wire::router_id(poll % 2), 1), poll_after(20ms);
-  EXPECT_EQ(overload_.admitted_fraction(), 1);
+  EXPECT_EQ(wait_long_every(6), 1);  // a third of the time does not begin it
+  EXPECT_LT(wait_long_every(1), 0.1);
+  EXPECT_LT(wait_long_every(6), 0.1);
+  EXPECT_EQ(wait_long_every(12), 1);
 }
 
 TEST_F(AnOverloadState, StillLagsWhileItWaitsLongForItsNextPoll) {

@@ -10,11 +10,6 @@ namespace {
 
 constexpr Duration kLongestAftermath = 2min;  // of a shortage that this router has seen for itself
 constexpr int kPatienceFactor = 4;            // the next wait may be so much longer than any before it
-constexpr Duration kSevereLag = 150ms;        // on a shared core: from there on all of a wait counts toward shedding
-// Without a long wait. It outlasts the gaps between severe ones that fill a quarter of the time.
-constexpr Duration kCalmTime = 500ms;
-
-double moved(double level, double by) { return std::clamp(level + by, 0.0, limits::kLagInHand); }
 
 // The largest value that more than f of them reach.
 template <typename T>
@@ -35,7 +30,12 @@ void Overload::on_poll(uint64_t packets_offered, bool shares_core) {
   if (lag > kLeastJitter) usual_turns_.add(clock_.now(), lag);
   const Duration longest_wait = std::max(control_queue_.at(clock_.now()), answers_.at(clock_.now()));
   patience_ = longest_wait > limits::kBearableLag ? kEndless : kPatienceFactor * longest_wait;
-  ease_ = moved(ease_, (lag > limits::kEasyLag ? -1 : 1) * seconds(lag) / seconds(limits::kSheddingTime));
+  // Each falls in the waits that are longer than its limit, and rises in the others.
+  const auto follow = [&](double& level, Duration limit, Duration rise_time) {
+    const double change = seconds(lag) / seconds(lag > limit ? -limits::kSheddingTime : rise_time);
+    level = std::clamp(level + change, 0.0, limits::kLagInHand);
+  };
+  follow(ease_, limits::kEasyLag, limits::kSheddingTime);
   if (ease_ < 1) lagged_at_ = clock_.now();
   // Links go on failing and returning for as long as a shortage lasts anywhere. But faulty routers can keep up a
   // storm too, so that alone does not prolong it for ever.
@@ -43,26 +43,13 @@ void Overload::on_poll(uint64_t packets_offered, bool shares_core) {
       std::max(saw_stalls_at_, lagged_at_) >= clock_.now() - kLongestAftermath) {
     shortage_at_ = clock_.now();
   }
+  // Long waits that fill under half of its time, with no shortage around it, are of others' making and may never end.
+  const bool is_starved = shares_core && admitted_ < 1 && has(kLagging | kShortage);
   // A lag while no customer sent anything, as in a cold start, is no reason to turn their first packets away.
-  const bool has_offers = std::exchange(offered_, packets_offered) != packets_offered;
-  const bool is_late = has_offers && lag > limits::kBearableLag;
-  is_late ? shed(lag, shares_core) : readmit(lag, shares_core);
+  follow(admitted_,
+         std::exchange(offered_, packets_offered) == packets_offered ? Duration::max() : limits::kBearableLag,
+         is_starved ? limits::kReadmittingTime : limits::kSheddingTime);
   if (admitted_ < 1) shed_at_ = clock_.now();
-}
-
-// On a shared core most of a turn's cost is fixed, so a turn that is a little long has already saved what was lacking.
-void Overload::shed(Duration lag, bool shares_core) {
-  const double severity = seconds(lag - limits::kBearableLag) / seconds(kSevereLag - limits::kBearableLag);
-  const double weight = shares_core ? std::min(severity, 1.0) : 1;
-  admitted_ = moved(admitted_, -weight * seconds(lag) / seconds(limits::kSheddingTime));
-  late_at_ = clock_.now();
-}
-
-// Long waits that fill under half of its time, with no shortage around it, are of others' making and may never end.
-void Overload::readmit(Duration lag, bool shares_core) {
-  const bool is_starved =
-      shares_core && admitted_ < 1 && has(kLagging | kShortage) && clock_.now() - late_at_ < kCalmTime;
-  admitted_ = moved(admitted_, seconds(lag) / seconds(is_starved ? limits::kReadmittingTime : limits::kSheddingTime));
 }
 
 void Overload::note_standstill() {

@@ -116,8 +116,6 @@ class Overload {
   };
 
   bool is_shortage_wide() const { return told_at_ >= polled_ - limits::kSlownessHalfLife; }
-  void shed(Duration lag, bool shares_core);
-  void readmit(Duration lag, bool shares_core);
   void note_standstill();
   size_t count_in(Neighbors& recent, RouterId neighbor) const;
 
@@ -139,7 +137,6 @@ class Overload {
   Duration patience_{};
   double ease_ = limits::kLagInHand;      // it lags while this is under 1,
   double admitted_ = limits::kLagInHand;  // and sheds while this is
-  Instant late_at_ = Instant::never();
   uint64_t offered_ = 0;
   Neighbors stalled_;
   Neighbors witnesses_;
