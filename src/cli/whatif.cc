@@ -78,8 +78,9 @@ std::string conclusion_of(const Outlook& outlook, bool is_complete) {
                      in_mbps(outlook.lost_at_first_bps));
 }
 
-Reply outlook_on(const std::vector<Change>& changes, const whatif::Network& network) {
-  const Outlook outlook = whatif::Forecaster(network).of(changes);
+Reply outlook_on(const std::vector<Change>& changes, const whatif::Forecaster& forecaster,
+                 const whatif::Network& network) {
+  const Outlook outlook = forecaster.of(changes);
   Json answer = summary_of(outlook);
   answer["links"] = answer["losses"] = Json::array();
   Table raised{.columns = {"from", "to", "now_percent", "at_first_percent", "then_percent", "then_mbps"}};
@@ -111,8 +112,7 @@ Json rank_row(RouterId router, const Outlook& outlook, const whatif::Network& ne
   return row;
 }
 
-Reply ranking_of(Change::Kind kind, const whatif::Network& network) {
-  const whatif::Forecaster forecaster(network);
+Reply ranking_of(Change::Kind kind, const whatif::Forecaster& forecaster, const whatif::Network& network) {
   const std::vector<RouterId> routers = network.routers();
   std::vector<Json> rows(routers.size());
   in_parallel(routers.size(), std::thread::hardware_concurrency(), [&](size_t at) {
@@ -166,8 +166,7 @@ void warn_of_unknown_capacities(const whatif::Network& network) {
 
 Reply what_if(const WhatIfRequest& request, Heard& heard) {
   whatif::Network network(heard.map.value(), heard.accounts);
-  for (const auto& [router, reply] : heard.follow_ups)
-    network.add_traffic(router, traffic_in(reply).value(), request.scale);
+  for (const auto& [router, reply] : heard.follow_ups) network.add_traffic(router, traffic_in(reply).value());
   heard.coverage.add_unknown(edges_not_heard(heard));
   std::vector<Change> changes;
   for (size_t kind = 0; kind < kChangeWords.size(); ++kind) {
@@ -177,7 +176,8 @@ Reply what_if(const WhatIfRequest& request, Heard& heard) {
   warn_of_unknown_capacities(network);
   if (network.flows().empty()) print_warning("the routers heard carry no customer's traffic now");
   const auto each = static_cast<Change::Kind>(std::ranges::find(kChangeWords, request.each) - kChangeWords.begin());
-  return changes.empty() ? ranking_of(each, network) : outlook_on(changes, network);
+  const whatif::Forecaster forecaster(network, request.scale);
+  return changes.empty() ? ranking_of(each, forecaster, network) : outlook_on(changes, forecaster, network);
 }
 
 }  // namespace

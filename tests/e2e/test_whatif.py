@@ -70,6 +70,7 @@ def test_it_says_who_loses_and_why_and_ranks_the_routers(lab: Lab) -> None:
     assert [row["from"] + row["to"] for row in overflow["links"] if row["overflows"]] == ["ed"]
     whatif_until([*at, "--convict", "b", "--scale", "4"],  # by way of f there is room
                  lambda one: one["exit"] == 0 and one["lost_at_first_mbps"] > 0 and "ef" in then(one))
+    whatif_until([*at, "--drain", "g", "--scale", "100"], lambda one: one["exit"] == 1 and one["moved_mbps"] == 0)
     whatif_until([*at, "--convict", "c"], lambda one: losers(one) == {"dg": ("no way", ["initech"])})
     whatif_until([*at, "--drain", "c"], lambda one: one["exit"] == 0 and "cg" in then(one))
     whatif_until([*at, "--lose", "g"],

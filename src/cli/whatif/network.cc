@@ -114,7 +114,7 @@ void Network::add_verdict(Verdict verdict, const Route& subject, verdict::Record
   records.emplace(std::to_string(records.size()), std::move(record));
 }
 
-void Network::add_traffic(const std::string& ingress, const pb::Traffic& traffic, double scale) {
+void Network::add_traffic(const std::string& ingress, const pb::Traffic& traffic) {
   std::set<RouterId> egresses;
   for (const pb::Traffic::Egress& egress : traffic.egresses()) {
     const uint32_t count = egress.bucket_count();
@@ -131,17 +131,16 @@ void Network::add_traffic(const std::string& ingress, const pb::Traffic& traffic
     for (const pb::Traffic::Share& share : egress.shares()) {
       std::optional<Path> path = path_of(wire::route_of(share.routers()));
       if (path && path->route.front() == demand.from && path->route.back() == demand.to)
-        add_share(share, paths_.emplace_back(std::move(*path)), count, scale);
+        add_share(share, paths_.emplace_back(std::move(*path)), count);
     }
   }
 }
 
-void Network::add_share(const pb::Traffic::Share& share, const Path& path, uint16_t bucket_count, double scale) {
+void Network::add_share(const pb::Traffic::Share& share, const Path& path, uint16_t bucket_count) {
   for (int at = 0; at < std::min({share.buckets_size(), share.bps_size(), int{bucket_count}}); ++at) {
     if (!(share.bps(at) > 0) || share.buckets(at) >= bucket_count) continue;
-    flows_.push_back({&path, scale * std::min<double>(share.bps(at), kMostBps),
-                      static_cast<uint32_t>(demands_.size() - 1), static_cast<uint16_t>(share.buckets(at)),
-                      bucket_count, share.is_detour()});
+    flows_.push_back({&path, std::min<double>(share.bps(at), kMostBps), static_cast<uint32_t>(demands_.size() - 1),
+                      static_cast<uint16_t>(share.buckets(at)), bucket_count, share.is_detour()});
   }
 }
 

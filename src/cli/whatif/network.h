@@ -62,7 +62,7 @@ class Network {
   Network(const Network&) = delete;
 
   // An ingress speaks only for routes that begin with it and follow the map's links. The rest is left out.
-  void add_traffic(const std::string& ingress, const pb::Traffic& traffic, double scale);
+  void add_traffic(const std::string& ingress, const pb::Traffic& traffic);
 
   // Throws BadInput unless it is the name of a router, or two with a colon between that have a link.
   Route subject_named(const std::string& text) const;
@@ -91,7 +91,7 @@ class Network {
   void add_links(const pb::Status& map, const incident::Accounts& accounts);
   void add_what_most_hold(const incident::Accounts& accounts);
   void add_verdict(verdict::Verdict verdict, const Route& subject, verdict::Records& records) const;
-  void add_share(const pb::Traffic::Share& share, const Path& path, uint16_t bucket_count, double scale);
+  void add_share(const pb::Traffic::Share& share, const Path& path, uint16_t bucket_count);
   std::optional<RouterId> id_of(const std::string& name) const;
 
   size_t f_;

@@ -20,8 +20,9 @@ bool Outlook::Load::overflows() const {
 
 double Outlook::lost_bps() const { return total_of(losses); }
 
-Forecaster::Forecaster(const Network& network)
+Forecaster::Forecaster(const Network& network, double scale)
     : network_(network),
+      scale_(scale),
       primaries_(Rehearsal(network, network.present()).primaries()),
       now_(carry(network, network.flows())),
       lost_now_bps_(network.demands().size()) {
@@ -50,7 +51,7 @@ std::vector<Outlook::Loss> Forecaster::losses_in(const Rehearsal& rehearsal, con
 }
 
 Outlook Forecaster::of(std::span<const Change> changes) const {
-  Rehearsal rehearsal(network_, network_.after(changes));
+  Rehearsal rehearsal(network_, network_.after(changes), scale_);
   Outlook outlook{.moved_bps = rehearsal.obey(primaries_)};
   const Carriage at_first = carry(network_, rehearsal.flows());
   outlook.lost_at_first_bps = total_of(losses_in(rehearsal, at_first));

@@ -35,7 +35,8 @@ struct Outlook {
 
 class Forecaster {
  public:
-  explicit Forecaster(const Network& network);
+  // Every outlook is for `scale` times the traffic, and the present stays as it is.
+  Forecaster(const Network& network, double scale);
 
   // Safe from several threads.
   Outlook of(std::span<const Change> changes) const;
@@ -44,6 +45,7 @@ class Forecaster {
   std::vector<Outlook::Loss> losses_in(const Rehearsal& rehearsal, const Carriage& carriage) const;
 
   const Network& network_;
+  double scale_;
   Rehearsal::Primaries primaries_;
   Carriage now_;
   std::vector<double> lost_now_bps_;  // by demand

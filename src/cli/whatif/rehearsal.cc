@@ -22,11 +22,13 @@ Rehearsal::Ingress::Ingress(Rehearsal& rehearsal, RouterId id)
   rehearsal.ingresses_.empty() ? planner.survey() : planner.adopt_survey(rehearsal.ingresses_.begin()->second.planner);
 }
 
-Rehearsal::Rehearsal(const Network& network, Conditions conditions)
+Rehearsal::Rehearsal(const Network& network, Conditions conditions, double scale)
     : network_(network),
       conditions_(std::move(conditions)),
       excluded_(conditions_.verdicts, network.most_compromised()),
-      flows_(network.flows()) {}
+      flows_(network.flows()) {
+  for (Flow& flow : flows_) flow.bps *= scale;
+}
 
 Rehearsal::Ingress& Rehearsal::ingress(RouterId id) { return ingresses_.try_emplace(id, *this, id).first->second; }
 

@@ -11,8 +11,8 @@ namespace tallymesh::whatif {
 
 class Rehearsal {
  public:
-  // The traffic begins on the routes that it has now.
-  Rehearsal(const Network& network, Conditions conditions);
+  // The traffic, multiplied by `scale`, begins on the routes that it has now.
+  Rehearsal(const Network& network, Conditions conditions, double scale = 1);
 
   // By demand.
   using Primaries = std::vector<std::vector<Route>>;
