@@ -17,6 +17,9 @@ written, so they name mechanisms and files that are gone.
 | [summaries.md](summaries.md) | Signed counts at the ends of every segment, and what they cost | Stands. Its judging was **replaced** by [account](account.md) |
 | [account.md](account.md) | Whatever is not confirmed is a debit, and each allowance is rationed or public | Stands |
 | [summary-backlogs.md](summary-backlogs.md) | Both ends of a link must advertise that summaries wait, as a simpler excuse let droppers go | Stands |
+| [patient-attackers.md](patient-attackers.md) | Outages add up for ten minutes, and thin segments under suspicion do not save up | Stands. Amends [account](account.md) |
+| [one-sync.md](one-sync.md) | A verdict costs one sync: the store's journal | Stands |
+| [cheap-attacks.md](cheap-attacks.md) | Control first, the accused first, and turns for summaries; lighter shedding lost | Stands. The aims are missed |
 | [late-news.md](late-news.md) | More credit for one failure behind long links or a snapshot, for the whole ration of outages | Stands |
 | [one-judge.md](one-judge.md) | One pure judge of loss, one table of offences, one state of overload, and why the core did not shrink | Stands |
 | [dates.md](dates.md) | A packet is dated where its segment begins, and none expires in transit | Stands |
@@ -77,6 +80,10 @@ written, so they name mechanisms and files that are gone.
 | [claimants.md](claimants.md) | Why `honest-storm` starved its stream, and a count for each ingress that claims victims | Stands |
 | [equal-parts.md](equal-parts.md) | A claim gets its third of a thin link, and takes nothing from a modest ingress | Stands. Amends [claimants](claimants.md) |
 | [acquittals.md](acquittals.md) | Copies of the victim's packets acquit any suspect, within a budget | Stands. Amends [suspicion](suspicion.md) |
+| [false-suspects.md](false-suspects.md) | Two regressions traced, three rules that remember harm not kept, and the random runs' failures by cause | Stands. Amends [acquittals](acquittals.md) |
+| [one-set-of-rules.md](one-set-of-rules.md) | Steering has the same rules at every size | Stands |
+| [rails.md](rails.md) | Thirteen ways to spread a trunk, and 3,200 routers with the best | Stands. Three rows of the table are missed |
+| [crowded-cores.md](crowded-cores.md) | 18 small changes, each timed by itself at 640 processes, and why a hop costs more after the attacks | Stands. The aim is missed |
 | [thin-links.md](thin-links.md) | Why `excuses` failed: shunning crowded thin links, or one attacker never struck | Both are mended |
 | [costs-0.4.0.md](costs-0.4.0.md) | What the fixes of 0.4.0 cost Harrowgate as 640 processes | No promise breaks. By medians of three noisy pairs, a hop takes 2.5% more CPU, loss is 15.3% against 10.6%, and bypass 0.68 s against 0.50 |
 | [repeats.md](repeats.md) | Fast reroute that keeps flows in order | Stands |
@@ -123,7 +130,7 @@ written, so they name mechanisms and files that are gone.
 | [vector-hashes.md](vector-hashes.md) | Our own GHASH and NH, sending without a copy, and the firewall's sets; AEGIS and others as patches | Stands |
 | [forwarding-table.md](forwarding-table.md) | One cache line for each route, and a probed table of prefixes | Stands. Overturns a choice of [packet-pipeline](packet-pipeline.md) |
 | [searches.md](searches.md) | Cheaper path searches with the same results, one budget for them, and a trace on a full link | Stands |
-| [findings-by-offers.md](findings-by-offers.md) | Offers halve the bytes of records, but cost customers packets | Taken back |
+| [findings-by-offers.md](findings-by-offers.md) | Offers halve the bytes of records, but cost customers packets | Stands, at the second try |
 | [compiler.md](compiler.md) | A recorded profile, optimisation across libraries, and a cheaper hash for the log | Stands |
 | [starved-routers.md](starved-routers.md) | Why the last router heard of blame so late on full cores, and what shedding more costs | Stands. Changes the shedding of overload.md |
 | [the-dip.md](the-dip.md) | Why 640 processes that fit at rest ran out of CPU in an attack: one disk, the turn, shedding and the scheduler | Stands. Replaces the weights and last runs of harrowgate-costs.md |
@@ -182,7 +189,11 @@ written, so they name mechanisms and files that are gone.
 | [last-check-0.3.0-speed.md](last-check-0.3.0-speed.md) | 640 processes and one router's transit, before and after the fixes of 0.3.0 | Measurements. The 640 are slower, and the cause is not known |
 | [last-check-0.3.0-promises.md](last-check-0.3.0-promises.md) | The promises, checked from outside after the last fixes of 0.3.0 | A record of 529ba299 |
 | [manual.md](manual.md) | One page of 118 KB becomes a design, a protocol and a policy | Stands |
-| [the-boundary.md](the-boundary.md) | Taking the control plane out of the data plane's reach, and the rules that replace the one thread | Begun, as a patch |
+| [the-boundary.md](the-boundary.md) | Taking the control plane out of the data plane's reach, and the rules that replace the one thread | Begun |
+| [what-if.md](what-if.md) | Forecasts by the routers' own planner, and how far off they are | Stands. The aim of 10 points is missed |
+| [link-probes.md](link-probes.md) | `tally trace`, and probes that name a box between two routers | Stands |
+| [arm64.md](arm64.md) | A fallback that gives the same bytes, a library that did not, and the container image | Stands |
+| [forward-secrecy.md](forward-secrecy.md) | One exchange for each pair and boot, then a chain of keys | Built, as a patch |
 | [the-move.md](the-move.md) | Folders for two planes, and the field's words in the code | Stands. The boundary is not built |
 | [incident-drill.md](incident-drill.md) | A newcomer's drill | A record of the first version |
 
