@@ -11,7 +11,13 @@ After [acquittals](acquittals.md), `calm-after-storm` missed its limit on 4 seed
 **The rules.** The second failure is tested for a crash too. And such a suspect is tried once its pause is over. The pause outlasts an acquittal, so a router that resets its link when the traffic returns still waits four times as long each time.
 That replaces the flag `has_reset_link`. A restart forgets this pause, as it does the others.
 
-What is left has no suspect in it. The stream takes 30% of a link, and every way to its egress is full.
+| `settled_loss`, in % | 101 | 201 | 202 | 203 | 204 | 205 | 206 | 207 |
+|---|---|---|---|---|---|---|---|---|
+| before | 3.7 | 2.0 | 0 | 0 | 0 | 0.1 | 3.5 | 0 |
+| after, with other changes to steering | 0 | 7.4 | 0 | 0 | 0 | 0.3 | 2.8 | 3.1 |
+
+**So that cause is gone, and the scenario misses as often.** On seeds 201 and 206 the stream that lost had no suspect, and every way to its egress is thin. The later misses were not traced.
+One miss in 16 against four is within chance, and within the record of 30%.
 
 ## `fuzz-53`
 
@@ -37,7 +43,7 @@ All three are kept. But they take only 0.3 ± 0.4 points off the streams' loss, 
 ## `rolling-upgrade`
 
 Seed 103 is no regression. Six routers overflow on every draw, and up to three more by chance: seeds 101 to 104 give 7, 6, 9 and 6, at a limit of 8. The print showed no suspect in it, but many doubts of honest queues, which keep thin streams on detours.
-To let the first loss raise no doubt gave 8, 7 and 8, and would give a dropper its victim back once. It is not cured.
+To let the first loss raise no doubt gave 8, 7 and 8, and would give a dropper its victim back once. It is not cured: after these changes its own seed, 101 and 102 give 8, 8 and 5, and a build shortly before gave 9, 7 and 8.
 
 ## Not kept
 
@@ -51,7 +57,7 @@ So harm is still not remembered whatever its excuse. Copies clear a false suspec
 
 ## The random scenarios
 
-The ten failures of 1,000 from seed 7320000, and four others that stopped sealing:
+The ten failures of 1,000 from seed 7320000, and three others that stopped sealing:
 
 | cause | seeds | |
 |---|---|---|
@@ -62,3 +68,14 @@ The ten failures of 1,000 from seed 7320000, and four others that stopped sealin
 
 No rule was changed for them. The largest class needs less control traffic on thin links.
 
+## Against the targets
+
+| | target | measured |
+|---|---|---|
+| loss after a conviction or in a surge | 1.5 times the bound, plus 2 points | not run |
+| a victim with a wide enough way | whole within 10 s | not run |
+| an ingress within its share, beside a claim | under 2% | its tests held, some commits before the last |
+| of 16 bugs of suspects, forgotten harm and claims | 8 closed | 5: two-surges and home-through-the-unstable are new |
+| expected failures of scenarios | fewer | two lines fewer, and none added |
+| random scenarios that fail | 20 of 5,000 | 1 of 144 fresh ones, which fails before these changes too. Of 200 from seed 7320000, 2 against 1, some commits earlier |
+| those with no attacker | 2 of 2,000 | not run |
