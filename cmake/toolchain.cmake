@@ -9,10 +9,10 @@ if(NOT CMAKE_SYSTEM_PROCESSOR STREQUAL x86_64)
   add_compile_options(-fsigned-char -ffp-contract=off) # So that every router computes as those on x86-64 do.
 endif()
 if(CMAKE_CXX_COMPILER_ID STREQUAL GNU)
-  # GCC 12 sees faults inside std::string (bug 105329) and absl::InlinedVector that cannot happen.
-  add_compile_options(-Wno-restrict -Wno-maybe-uninitialized)
+  # GCC 12 sees faults inside std::string (bug 105329), std::vector and absl::InlinedVector that cannot happen.
+  add_compile_options(-Wno-restrict -Wno-maybe-uninitialized -Wno-stringop-overread)
   if(TALLYMESH_SANITIZE)
-    add_compile_options(-Wno-array-bounds -Wno-stringop-overflow -Wno-stringop-overread) # And with a sanitizer, inside std::vector.
+    add_compile_options(-Wno-array-bounds -Wno-stringop-overflow) # And more with a sanitizer.
   endif()
   add_compile_options(-Wno-subobject-linkage) # It takes the files of a unit (see units.cmake) for headers.
 endif()
