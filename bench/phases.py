@@ -3,7 +3,7 @@
 
 It needs 32 quiet cores; --sites 5 is as crowded on four. To tell sending from computing it needs root and perf. The run
 is cut short after --seconds, so nothing is judged. TALLYMESH_BIN names another build's programs. Options that are not
-listed here go to `tally lab run`. journal/where-the-time-goes.md explains the tables.
+listed here go to `tally lab run`. journal/runs/where-the-time-goes.md explains the tables.
 """
 import argparse
 import json

@@ -2,7 +2,7 @@
 """What a link's queue does to real traffic, through plain tallyd. Needs root.
 
 Four routers in a row, whose middle cable is slowed to 100 Mbit/s and certified for 98. Prints the table of
-journal/queue.md.
+journal/decisions/queue.md.
 """
 import argparse
 import json

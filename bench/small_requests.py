@@ -2,7 +2,7 @@
 """Small HTTP requests beside bulk TCP of the same customer: the kernel and Tallymesh in turn. Needs root.
 
 Four routers in a row, whose middle cable is slowed to 100 Mbit/s with a buffer of 50 ms. Each second 40 requests fetch
-20 kB, each on a new connection. Prints the table of journal/ranks.md.
+20 kB, each on a new connection. Prints the table of journal/decisions/ranks.md.
 """
 import argparse
 import json

@@ -1,4 +1,4 @@
-# Debian's usual defences against faults of memory, for programs that read what strangers send. journal/bugs/no-hardening.md
+# Debian's usual defences against faults of memory, for programs that read what strangers send. journal/bugs/fixed/no-hardening.md
 # has their cost. Sanitizers check more, and fortified calls would hide errors from them.
 if(NOT TALLYMESH_SANITIZE)
   add_compile_options(-fPIE -fstack-protector-strong -fstack-clash-protection)

@@ -1,5 +1,5 @@
 # GCC optimises by a profile of running routers, which scripts/record-profile keeps in profile.tar.xz. A function that
-# has changed since is optimised as usual, so an old profile costs only speed. See journal/compiler.md.
+# has changed since is optimised as usual, so an old profile costs only speed. See journal/decisions/compiler.md.
 set(TALLYMESH_PROFILE use CACHE STRING "use, record, or none")
 if(TALLYMESH_SANITIZE OR NOT "${CMAKE_SYSTEM_PROCESSOR} ${CMAKE_CXX_COMPILER_ID} ${CMAKE_CXX_COMPILER_VERSION}" MATCHES "^x86_64 GNU 12\\.2")
   set(TALLYMESH_PROFILE none) # No other compiler can read it.

@@ -18,7 +18,7 @@ if(CMAKE_CXX_COMPILER_ID STREQUAL GNU)
 endif()
 
 # Sanitizers find faults of memory and threads that tests alone miss; the gain was not measured. Off, because they slow the
-# router. The presets asan, tsan and fuzz turn them on, for tests. See journal/fuzzing.md.
+# router. The presets asan, tsan and fuzz turn them on, for tests. See journal/decisions/fuzzing.md.
 set(TALLYMESH_SANITIZE "" CACHE STRING "Sanitizers to build with, as -fsanitize takes them")
 if(TALLYMESH_SANITIZE)
   add_compile_options(-fsanitize=${TALLYMESH_SANITIZE} -fno-sanitize-recover=all -fno-omit-frame-pointer)
@@ -33,7 +33,7 @@ else()
 endif()
 
 # The preset asan, whose tests are a quarter of the gate. tests/sanitizers plants each kind of error, to
-# show that none gets past these options. See journal/gate.md.
+# show that none gets past these options. See journal/decisions/gate.md.
 if(TALLYMESH_SANITIZE STREQUAL "address,undefined" AND CMAKE_CXX_COMPILER_ID STREQUAL Clang)
   add_compile_options(
     "SHELL:-mllvm -asan-use-stack-safety"      # no checks of accesses that are proven to be in bounds and in scope
@@ -54,7 +54,7 @@ find_program(CCACHE ccache)
 if(CCACHE)
   set(CMAKE_CXX_COMPILER_LAUNCHER ${CCACHE})
 endif()
-find_program(LLD ld.lld) # Debian 12's mold aborts on some programs: see journal/compiler.md.
+find_program(LLD ld.lld) # Debian 12's mold aborts on some programs: see journal/decisions/compiler.md.
 if(LLD AND NOT CMAKE_CROSSCOMPILING)
   add_link_options(-fuse-ld=lld)
 endif()

@@ -1,5 +1,5 @@
 # The unity build. The files of a folder are joined into one unit, so that the headers they share are compiled once.
-# Their private names must therefore differ. See journal/gate.md.
+# Their private names must therefore differ. See journal/decisions/gate.md.
 #
 # CMake's own UNITY_BUILD names the files by absolute path, which defeats the compiler cache between checkouts, and it
 # includes them, which silences the checks of clang-tidy that look only at the main file.

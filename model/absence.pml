@@ -4,7 +4,7 @@
  *
  * Each of these takes a guard away:
  * SHORT_STOP    a start may pass for no absence, as by a clock, or after a second restart
- * CUTS          a link may be down between running routers when the verdict comes: journal/bugs/empty-pair-votes.md
+ * CUTS          a link may be down between running routers when the verdict comes: journal/bugs/open/empty-pair-votes.md
  * HEAD_COUNT    routers without a history count toward half of the mesh
  * ANY_MESH      a store that is whole in another mesh is whole in this one
  * NO_REFUSALS   a link on which a record was refused counts like any other

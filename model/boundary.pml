@@ -1,5 +1,5 @@
 /* Summaries, if queues lie between the workers that count and the control plane that signs: can the ends of a sound
- * segment A - B - C sign that more arrived than was sent? These are rules 4 and 5 of journal/the-boundary.md.
+ * segment A - B - C sign that more arrived than was sent? These are rules 4 and 5 of journal/decisions/the-boundary.md.
  * summaries.pml has the clocks, and the restarts of B and C.
  *
  * There is one interval. A has two workers, and may restart at any time of day. B has one. Its control plane makes each

@@ -1,5 +1,5 @@
 /* A trace through a router whose links belong to different workers: can it and a correct neighbour sign a contradiction?
- * These are rules 1 to 3 of journal/the-boundary.md.
+ * These are rules 1 to 3 of journal/decisions/the-boundary.md.
  *
  *   U --link--> incoming worker --ring--> outgoing worker --link--> D
  *

@@ -1,5 +1,5 @@
 // For a check that fails on some seeds, and on others after any change. Its test runs many seeds, and fails if more of
-// them break it than chance explains, given how often it broke when that was recorded. See journal/seeds.md.
+// them break it than chance explains, given how often it broke when that was recorded. See journal/decisions/seeds.md.
 #pragma once
 
 #include <gmock/gmock.h>

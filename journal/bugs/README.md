@@ -1,6 +1,6 @@
 # Bugs
 
-One page for each bug that was found at `3b1411c` or since: how it showed, its cause, its fix, its test and what it cost.
+One page for each bug that was found at `3b1411c` or since: how it showed, its cause, its fix, its test and what it cost. It lies in [fixed](fixed), or else in [open](open).
 
 A bug that is only partly fixed is classed by what remains of it.
 
@@ -11,7 +11,7 @@ A bug that is only partly fixed is classed by what remains of it.
 
 Each page opens with its `State`. To list the pages of one class:
 
-    grep -l 'State:.*not reached' journal/bugs/*.md
+    grep -l 'State:.*not reached' journal/bugs/open/*.md
 
 [The known issues](../../README.md#known-issues) lists those that are open, and each has a `Known issue` line.
 One that is impossible or no fault stays there until a second reader has checked the argument. It then has a `Limit` line, and a row in [the limits](../../docs/limits.md#what-no-fix-can-change).

@@ -1,5 +1,5 @@
 # The jobs of scripts/test, as CTest reads them. The script `job` beside this file says what each does.
-# Jobs run side by side, and the kernel shares the cores between them by priority. See journal/gate.md.
+# Jobs run side by side, and the kernel shares the cores between them by priority. See journal/decisions/gate.md.
 
 # job(NAME PRIORITY [STAGES labels] [NEEDS builds] [LANE lane])
 # Of the jobs in one lane only one runs at a time, and the one listed first starts first.

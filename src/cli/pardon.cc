@@ -37,7 +37,7 @@ struct PardonRequest {
   incident::Names lift;
   // Pardons although some routers are out of reach, and so gains the wait for them; that was not measured. Off, because
   // it can lift a conviction that only they hold. Turn it on if they will not be back in time, and the pardon matters
-  // more than that. See journal/bugs/stale-pardon.md.
+  // more than that. See journal/bugs/open/stale-pardon.md.
   bool despite_partition = false;
   bool has_new_terms = false;
   bool json = false;

@@ -24,7 +24,7 @@ struct ResumeRequest {
   std::string mesh_file;
   // Resumes a router that reaches no more than half of the mesh, which then seals and answers at once. Off, because the
   // larger side is probably running, with verdicts that this side lacks. Turn it on if the rest is down for good, or a
-  // site must work by itself. See journal/whole-stores.md.
+  // site must work by itself. See journal/decisions/whole-stores.md.
   bool despite_partition = false;
   bool is_dry_run = false;
 };

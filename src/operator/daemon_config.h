@@ -22,21 +22,23 @@ struct DaemonConfig {
   std::map<std::string, wire::Address> sources;
   // The neighbours whose links are probed, each with its circuit's id if it has one. That finds a box on the way that
   // drops 0.5%. Off, because each link then takes about 1.5% of a core. `tally keygen` turns it on for a mesh that has
-  // no customers, and for links that ask for it: those that cross others' boxes. See journal/link-probes.md.
+  // no customers, and for links that ask for it: those that cross others' boxes. See journal/decisions/link-probes.md.
   std::map<std::string, std::string> probed_links;
   probe::Plan probe;
 
   std::string tun;                   // the device's name; empty for a router without customers of its own
   std::vector<wire::Prefix> routes;  // what the kernel is told to send into that device
   // Also routes the prefixes of every router in reach, so that a new edge changes 3 hosts and not every other edge. Off
-  // where `routes` are the operator's own choice; else `tally keygen` turns it on. See journal/operator-keys.md.
+  // where `routes` are the operator's own choice; else `tally keygen` turns it on. See
+  // journal/decisions/operator-keys.md.
   bool learn_routes = false;
   // Routes an aggregate in parts where it would take this router's own customers or neighbours from the host's routes.
-  // Off where `routes` are the operator's own choice; else `tally keygen` sees to it. See journal/own-routes.md.
+  // Off where `routes` are the operator's own choice; else `tally keygen` sees to it. See
+  // journal/decisions/own-routes.md.
   bool split_routes = false;
   bool splits_routes() const { return split_routes || learn_routes; }
   // While tallyd's routes to these are gone, their packets take the host's other routes, unencrypted. For all others
-  // they are discarded. Name only what may travel so. See journal/discard-routes.md.
+  // they are discarded. Name only what may travel so. See journal/decisions/discard-routes.md.
   std::vector<wire::Prefix> fallback_routes;
   // Where nothing that leaves the mesh may go. Left out: the devices whose subnet holds a neighbour.
   std::optional<std::vector<std::string>> underlay_devices;
@@ -50,20 +52,21 @@ struct DaemonConfig {
   std::filesystem::path mark;                       // see daemon/store/mark.h; if empty, beside the control socket
 
   // Serves Prometheus, which the packaged alerts need; neither gain nor cost was measured. Off, because it has no
-  // authentication. Turn it on wherever there is a management address. See journal/bugs/metrics-blocked.md.
+  // authentication. Turn it on wherever there is a management address. See journal/bugs/fixed/metrics-blocked.md.
   std::optional<Endpoint> metrics;
   // Lets `tally` and the page ask from other hosts, without ssh. Off, because it is one more port that strangers can
-  // reach. Turn it on where there is a NOC. See journal/noc.md.
+  // reach. Turn it on where there is a NOC. See journal/decisions/noc.md.
   std::optional<Endpoint> noc;
   std::map<std::string, crypto::PublicKeys> noc_keys;  // who may ask there, by a name that is only a label
   // Zero: answer every batch of input at once. Else wake only this often, which costs delay and saves CPU: at 1 ms a
   // transit packet took 5 to 6 µs in place of 12 to 15, and a ping over three routers 3 to 7 ms in place of under 1.
-  // Off, because a real router has a core of its own. Turn it on where routers share one. See journal/daemon.md.
+  // Off, because a real router has a core of its own. Turn it on where routers share one. See
+  // journal/decisions/daemon.md.
   Duration batch{};
   // The most threads that carry packets. Beyond `min_threads`, as many do as the load needs and the host has cores for.
   size_t threads = 4;
   // More than 1 spares a surge the 50 ms that each further thread takes to be called in. Off, because every turn then
-  // wakes them all. Raise it on a host that does nothing else, or to test. See journal/threads.md.
+  // wakes them all. Raise it on a host that does nothing else, or to test. See journal/decisions/threads.md.
   size_t min_threads = 1;
   bool offloads = true;  // UDP's and the TUN device's, where the kernel has them
   // Of every datagram: a link keeps order, so one that overtook others would only wait for them. It gains the links a

@@ -1,5 +1,6 @@
 // What a certificate says of other routers' prefixes: those that lie within its own, and those that their former owners
-// have lost to it. Routers need neither while all run their latest certificates. See journal/prefix-owners.md.
+// have lost to it. Routers need neither while all run their latest certificates. See
+// journal/decisions/prefix-owners.md.
 #pragma once
 
 #include "operator/key_folder.h"

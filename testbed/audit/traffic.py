@@ -9,7 +9,7 @@ LOSS_LIMIT = 0.02  # what promise 2 calls harm
 # Promise 5 names no time. This is the longest outage that examples/scenarios/split.yaml allows.
 RECOVERY_S = 3
 FLIGHT_S = 0.5  # a fault also takes the packets that were sent just before it
-CRASH_S = 0.5  # journal/earlier-results/final-timings.md: the target for the slowest crash of a transit router
+CRASH_S = 0.5  # journal/runs/earlier-results/final-timings.md: the target for the slowest crash of a transit router
 UNCOUNTED_S = 0.55  # a host writes its counts every half second, and may be a little late
 
 

@@ -20,10 +20,10 @@ struct FuzzArguments {
   sim::Campaign campaign{.first_seed = std::random_device()(),
                          .threads = std::max(1U, std::thread::hardware_concurrency())};
   // Runs of 240 s with up to 24 faults, in which all blame is wrong: 2,000 are about 1,070 router-hours. Off, because
-  // they try no attacker. Turn it on to test promises 1 and 5. See journal/random-simulation.md.
+  // they try no attacker. Turn it on to test promises 1 and 5. See journal/decisions/random-simulation.md.
   bool no_attack = false;
   // Gives every failure of a campaign, and so a rate; the gain was not measured. Off, because one is enough to work on.
-  // Turn it on to compare two versions, as in journal/random-simulation.md.
+  // Turn it on to compare two versions, as in journal/decisions/random-simulation.md.
   bool keep_going = false;
   bool print = false;
   std::filesystem::path out;

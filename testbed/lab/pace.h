@@ -1,5 +1,6 @@
 // How often a host's routers wake. A datagram and a wake-up each cost far more than a packet does, so the more routers
-// share a core, the longer each must gather packets before it sends. journal/batching.md has the measurements.
+// share a core, the longer each must gather packets before it sends. journal/decisions/batching.md has the
+// measurements.
 #pragma once
 
 #include "lab/setup.h"

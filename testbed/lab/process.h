@@ -19,7 +19,7 @@ class Process {
   // Linux shares the CPU between sessions first, and heeds niceness only within one. So a child that is to have no
   // niceness gets a session of its own, as a service would, and need not wait behind whatever else the machine is
   // doing. Those that are crowded share the session, and their code's addresses too: then what a core has learnt of
-  // one's branches holds for the next. See journal/crowded-cores.md.
+  // one's branches holds for the next. See journal/decisions/crowded-cores.md.
   Process(const std::vector<std::string>& command, const std::filesystem::path& log, int inherited, bool is_crowded);
   ~Process();
   Process(const Process&) = delete;

@@ -19,7 +19,7 @@ struct SetupOptions {
   std::map<std::string, HostIndex> placed;  // by name; the others are shared out in the topology's order
   // Or by place_by_load. On Harrowgate the busiest of 16 hosts then sent 165 MB/s in place of 530. Off, because it
   // takes a search, and hosts are no longer runs of the topology's order. Turn it on when the network between the hosts
-  // is the limit. See journal/growth.md.
+  // is the limit. See journal/replaced/growth.md.
   bool by_load = false;
   std::optional<double> batch_ms;
   size_t threads = 1;         // see DaemonConfig::min_threads

@@ -18,7 +18,7 @@ constexpr double kSmallestQueuePackets = 2;
 // Where few packets meet a tight link, the scenario gets less loss than it asks, rather than one link that is useless.
 constexpr double kFewestTightCrossings = 0.25;
 // One tight link smooths the traffic for the next, so n in a row lose as much as n to this power would if they were
-// independent. Measured: see journal/simulator.md.
+// independent. Measured: see journal/decisions/simulator.md.
 constexpr double kIndependence = 0.25;
 
 double gaussian(Dice& dice) { return std::sqrt(2 * dice.exponential()) * std::cos(2 * M_PI * dice.unit()); }

@@ -31,13 +31,14 @@ struct Campaign {
   size_t threads = 1;
   // Each scenario must then give the same records again, which shows that a seed replays; no other gain was measured.
   // Off, because it runs everything twice. Turn it on after a change to the simulator, or to an order or a source of
-  // chance in the core. See journal/simulator.md.
+  // chance in the core. See journal/decisions/simulator.md.
   bool twice = false;
   // Gives each trial a digest of its records, by which two programs can be compared. Off, because it writes every
-  // record out as text. Turn it on to show that a refactoring changes nothing. See journal/one-judge.md.
+  // record out as text. Turn it on to show that a refactoring changes nothing. See journal/decisions/one-judge.md.
   bool digests = false;
   // Tries the boundary between the planes as threads would. Off, because tallyd has one thread, and a failing
-  // scenario's file does not replay it. Turn it on after a change to the boundary. See journal/the-boundary.md.
+  // scenario's file does not replay it. Turn it on after a change to the boundary. See
+  // journal/decisions/the-boundary.md.
   uint32_t queue_delay_ms = 0;
 };
 

@@ -3,7 +3,8 @@ import re
 from pathlib import Path
 
 ROOT = Path(__file__).parents[2]
-PAGES = {page.stem: page.read_text() for page in (ROOT / "journal/bugs").glob("*.md") if page.stem != "README"}
+FILES = [page for page in (ROOT / "journal/bugs").rglob("*.md") if page.stem != "README"]
+PAGES = {page.stem: page.read_text() for page in FILES}
 REMAINDERS = {"impossible": "is impossible", "tried and failed": "was tried and failed", "not reached": "was not reached"}
 OPEN_STATES = {*REMAINDERS, *(f"partly fixed; the rest {how}" for how in REMAINDERS.values())}
 LIMIT_STATES = {"impossible", "no fault", "partly fixed; the rest is impossible", "partly fixed; the rest is no fault"}
@@ -37,15 +38,15 @@ def test_each_bug_whose_test_is_expected_to_fail_has_a_page_that_calls_it_a_know
 
 def test_the_readme_lists_each_known_issue_once_and_nothing_else():
     text = section("README.md", "Known issues")
-    assert sorted(re.findall(r"^- \[([\w-]+)\]\(journal/bugs/\1\.md\)", text, re.M)) == sorted(ISSUES)
-    assert set(re.findall(r"journal/bugs/([\w-]+)\.md", text)) - {"README"} == ISSUES
+    assert sorted(re.findall(r"^- \[[^]]+\]\(journal/bugs/open/([\w-]+)\.md\)$", text, re.M)) == sorted(ISSUES)
+    assert set(re.findall(r"journal/bugs/(?:\w+/)?([\w-]+)\.md", text)) - {"README"} == ISSUES
 
 
 def test_the_manual_has_one_whole_row_for_each_limit_and_no_other():
     text = section("docs/limits.md", "What no fix can change")
-    rows = re.findall(r"^\| \[[^|]+\]\(\.\./journal/bugs/([\w-]+)\.md\)[^|]*\| [^|]+ \| [^|]+ \|$", text, re.M)
+    rows = re.findall(r"^\| \[[^|]+\]\(\.\./journal/bugs/open/([\w-]+)\.md\)[^|]*\| [^|]+ \| [^|]+ \|$", text, re.M)
     assert sorted(rows) == sorted(LIMITS)
-    assert set(re.findall(r"journal/bugs/([\w-]+)\.md", text)) == LIMITS
+    assert set(re.findall(r"journal/bugs/(?:\w+/)?([\w-]+)\.md", text)) == LIMITS
 
 
 def test_a_limit_is_impossible_or_no_fault_and_a_second_reader_has_checked_that():
@@ -56,6 +57,11 @@ def test_a_limit_is_impossible_or_no_fault_and_a_second_reader_has_checked_that(
 def test_each_page_gives_its_class_and_no_open_bug_is_called_fixed():
     assert {bug: state for bug, state in STATES.items() if state not in OPEN_STATES | LIMIT_STATES | {"fixed"}} == {}
     assert {bug: STATES[bug] for bug in ISSUES if STATES[bug] not in OPEN_STATES} == {}
+
+
+def test_each_page_lies_in_the_folder_of_its_state() -> None:
+    assert len(FILES) == len(PAGES)
+    assert [page for page in FILES if page.parent.name != ("fixed" if STATES[page.stem] == "fixed" else "open")] == []
 
 
 def test_a_bug_that_is_not_fixed_has_a_test_or_names_the_bug_that_has():

@@ -1,4 +1,4 @@
-// The attackers that beat the first version, each in the scenario in which it did. See journal/test-bed.md.
+// The attackers that beat the first version, each in the scenario in which it did. See journal/decisions/test-bed.md.
 #include <gmock/gmock.h>
 
 #include "attack/arena.h"

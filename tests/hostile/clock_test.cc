@@ -1,4 +1,4 @@
-// Attackers that lie about the time. See journal/hostile-review.md.
+// Attackers that lie about the time. See journal/runs/hostile-review.md.
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 

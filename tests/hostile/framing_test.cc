@@ -1,4 +1,4 @@
-// Attackers that want a link between two correct routers accused, or called lossy. See journal/hostile-review.md.
+// Attackers that want a link between two correct routers accused, or called lossy. See journal/runs/hostile-review.md.
 #include <gmock/gmock.h>
 
 #include "attack/rogue.h"

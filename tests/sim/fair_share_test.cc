@@ -1,4 +1,4 @@
-// What no router can give, the checks must not ask for. See journal/harmed-share.md.
+// What no router can give, the checks must not ask for. See journal/decisions/harmed-share.md.
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 

@@ -1,5 +1,5 @@
 // The scenarios of expected-failures.txt fail on some seeds, and on others after any change. So each runs on many, and
-// what is judged is how often it fails. journal/seeds.md derives the chances below.
+// what is judged is how often it fails. journal/decisions/seeds.md derives the chances below.
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 

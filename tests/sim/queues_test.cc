@@ -1,4 +1,4 @@
-// Random scenarios whose routers keep their planes apart, as threads would: see journal/the-boundary.md.
+// Random scenarios whose routers keep their planes apart, as threads would: see journal/decisions/the-boundary.md.
 #include <gmock/gmock.h>
 
 #include "sim/fuzz.h"

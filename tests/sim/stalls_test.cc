@@ -1,4 +1,4 @@
-// Where routers stall all around, lateness must bring less work and not more: see journal/collapse.md.
+// Where routers stall all around, lateness must bring less work and not more: see journal/decisions/collapse.md.
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 

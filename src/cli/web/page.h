@@ -15,7 +15,7 @@ struct ServerOptions {
   int port = 7476;  // 0 for any that is free
   std::string title;
   // A login and TLS. Each is off without its files, which only the operator can make, and that spares a look at the
-  // page on one's own host the need for them. Any other address needs both. See journal/page-login.md.
+  // page on one's own host the need for them. Any other address needs both. See journal/decisions/page-login.md.
   std::string users;
   std::string tls_certificate;
   std::string tls_key;  // if empty, it is in the certificate's file

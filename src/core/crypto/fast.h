@@ -48,7 +48,8 @@ class ShortMac {
 };
 
 // HighwayHash with 64 bits of output: a pseudorandom function like ShortMac, that is quick on long inputs. Its key is
-// small enough to lie beside what it is used for. It has had less study: see journal/hashes.md before any new use.
+// small enough to lie beside what it is used for. It has had less study: see journal/decisions/hashes.md before any new
+// use.
 class LongMac {
  public:
   LongMac() = default;  // only to be assigned to

@@ -1,5 +1,6 @@
 // GHASH (NIST SP 800-38D) on 256-bit registers. It has the values of intel-ipsec-mb's, which uses registers wider than
-// 128 bits only together with AVX-512. Use it through UniversalHash, which chooses. See journal/vector-hashes.md.
+// 128 bits only together with AVX-512. Use it through UniversalHash, which chooses. See
+// journal/decisions/vector-hashes.md.
 #pragma once
 
 #include "base/prefetch.h"

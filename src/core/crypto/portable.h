@@ -1,6 +1,6 @@
 // What crypto/fast.h rests on where the processor is not x86-64: GCM and GHASH from Nettle, which uses arm64's
 // instructions for them. They give the same bytes as the code for x86-64, where only the test that compares them
-// includes this. See journal/arm64.md.
+// includes this. See journal/decisions/arm64.md.
 #pragma once
 
 #include <nettle/gcm.h>

@@ -8,7 +8,7 @@
 //   up to 64 KiB        by GHASH                                                      2^-116
 //
 // The figures bound a collision between inputs of one length. ShortHash's multiply-shift, which is strongly universal,
-// then takes those bits and the length. journal/vector-hashes.md has the argument.
+// then takes those bits and the length. journal/decisions/vector-hashes.md has the argument.
 #pragma once
 
 #include "base/prefetch.h"

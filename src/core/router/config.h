@@ -48,14 +48,15 @@ struct RouterConfig {
   // Record verdicts and raise alerts, but move no traffic. It lets an operator see what the routers would do, at no
   // risk; that gain was not measured. Off, because it protects nobody, and even with no attacker more is lost (GEANT at
   // 300 packets/s: 2.3 to 2.4% against 1.7 to 1.9%). Turn it on for a first deployment, or as a baseline.
-  // See journal/steering.md and journal/incident-drill.md.
+  // See journal/decisions/steering.md and journal/runs/incident-drill.md.
   bool observe_only = false;
   // Whether a mesh that was down as a whole begins to seal by itself only at a host whose clock is synchronised.
-  // Without that, one whose disks and clocks have all gone back seals old epochs again. See journal/whole-stores.md.
+  // Without that, one whose disks and clocks have all gone back seals old epochs again. See
+  // journal/decisions/whole-stores.md.
   bool requires_ntp = true;
   // For the test bed: no reports and no traces, so that the segment summaries can be seen to work by themselves.
   // What it saves in control traffic was not measured. Off, because an attacker that makes excuses then lasts 17 to
-  // 28 s, and a silent one 35 s. Turn it on only to test the summaries. See journal/summaries.md.
+  // 28 s, and a silent one 35 s. Turn it on only to test the summaries. See journal/decisions/summaries.md.
   bool summaries_only = false;
 
   size_t largest_datagram() const { return std::max(datagram_bytes, accept_datagram_bytes); }

@@ -1,5 +1,5 @@
 // Keeps a copy of this router's counts, and of who was hurt, at f + 1 neighbours, and takes back from any neighbour
-// what its own disk lacks. See journal/copies-at-neighbors.md.
+// what its own disk lacks. See journal/decisions/copies-at-neighbors.md.
 //
 // A holder has a row of pages, and stores a new one only behind the last. So an owner that has forgotten some, by a
 // lost disk, an old one or a snapshot, is handed them before it can go on, and never needs to know that it forgot.

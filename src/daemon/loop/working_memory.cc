@@ -8,7 +8,7 @@
 namespace tallymesh {
 namespace {
 
-// See journal/working-memory.md.
+// See journal/decisions/working-memory.md.
 constexpr size_t kLeastMemory = 14 << 20;
 constexpr size_t kMostMemory = 128 << 20;
 constexpr size_t kBpsPerByte = 7;

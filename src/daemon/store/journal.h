@@ -1,6 +1,6 @@
 // Commits that are ahead of SQLite's file. Every router stores a verdict at the same moment, and each hop of its flood
 // waits for that. A commit here changes blocks that the disk has already given out, so it costs one sync and no
-// metadata: a fifth of SQLite's commit and the spare copy. See journal/one-sync.md.
+// metadata: a fifth of SQLite's commit and the spare copy. See journal/decisions/one-sync.md.
 //
 // It has two files with the same contents, so that damage to either loses nothing.
 #pragma once

@@ -9,7 +9,7 @@ namespace tallymesh::lab {
 
 class TurnLog {
  public:
-  // Off unless this variable is set, since a row costs three system calls. See journal/where-the-time-goes.md.
+  // Off unless this variable is set, since a row costs three system calls. See journal/runs/where-the-time-goes.md.
   static constexpr const char* kSwitch = "TALLYMESH_RECORD_TURNS";
 
   // On the thread that takes the turns.

@@ -11,7 +11,7 @@ from record import BLAME, FAILURES, FOREVER, REST_OF_WAIT_S, covered, kind, link
 # The limits. All were taken from the documents before the first run.
 HARM, HARM_S, MINUTE = 0.02, 30, 60  # the brief
 DELTA_S = 3  # protocol.md: a record crosses the mesh in this time
-GRACE_S, OUTAGE_S, CRASH_S, SEAL_S, DOWN_S = 3, 3, 0.5, 15, 2  # journal/promise-audit.md: the project's own limits
+GRACE_S, OUTAGE_S, CRASH_S, SEAL_S, DOWN_S = 3, 3, 0.5, 15, 2  # journal/runs/promise-audit.md: the project's own limits
 RETURN_S = 10  # policy.md: a hold-down of up to 6 s, and a handshake. A boot with a wrong clock is given the same
 CALM_S = 10  # after any fault, before the mesh counts as calm
 FLIGHT_S = 0.1  # added after the first run: a fault also hits what was sent just before it

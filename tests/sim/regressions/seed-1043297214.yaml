@@ -1,4 +1,4 @@
-# Failed a check once: see journal/starving-flows.md.
+# Failed a check once: see journal/replaced/starving-flows.md.
 name: "fuzz-1043297214"
 seed: 1043297214
 duration_s: 80

@@ -1,4 +1,4 @@
-# Failed a check once: see journal/starving-flows.md.
+# Failed a check once: see journal/replaced/starving-flows.md.
 name: "fuzz-1043298452"
 seed: 1043298452
 duration_s: 80

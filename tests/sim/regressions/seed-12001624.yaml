@@ -1,4 +1,4 @@
-# Failed a check once: see journal/random-simulation.md.
+# Failed a check once: see journal/decisions/random-simulation.md.
 name: "fuzz-12001624"
 seed: 12001624
 duration_s: 80

@@ -1,4 +1,4 @@
-# Failed a check once: see journal/random-simulation.md.
+# Failed a check once: see journal/decisions/random-simulation.md.
 name: "fuzz-1451832711"
 seed: 1451832711
 duration_s: 80

@@ -1,4 +1,4 @@
-# Failed a check once: see journal/random-simulation.md.
+# Failed a check once: see journal/decisions/random-simulation.md.
 name: "fuzz-16002324"
 seed: 16002324
 duration_s: 80

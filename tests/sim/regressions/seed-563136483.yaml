@@ -1,4 +1,4 @@
-# Failed a check once: see journal/random-simulation.md.
+# Failed a check once: see journal/decisions/random-simulation.md.
 name: "fuzz-563136483"
 seed: 563136483
 duration_s: 80

@@ -1,4 +1,4 @@
-# Failed a check once: see journal/starving-flows.md.
+# Failed a check once: see journal/replaced/starving-flows.md.
 name: "fuzz-618559245"
 seed: 618559245
 duration_s: 80

@@ -1,4 +1,4 @@
-# Failed a check once: see journal/starving-flows.md.
+# Failed a check once: see journal/replaced/starving-flows.md.
 name: "fuzz-618561174"
 seed: 618561174
 duration_s: 80

@@ -1,4 +1,4 @@
-# Failed a check once: see journal/starving-flows.md.
+# Failed a check once: see journal/replaced/starving-flows.md.
 name: "fuzz-7008310"
 seed: 7008310
 duration_s: 80

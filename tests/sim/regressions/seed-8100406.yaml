@@ -1,4 +1,4 @@
-# A check took the harm to one stream for harm to another: see journal/bugs/harm-to-another-stream.md.
+# A check took the harm to one stream for harm to another: see journal/bugs/fixed/harm-to-another-stream.md.
 name: "fuzz-8100406"
 seed: 8100406
 duration_s: 80

@@ -1,4 +1,4 @@
-# A faulty ingress sent toward a link that was down, and sound segments were `unstable`: see journal/bugs/down-but-used.md.
+# A faulty ingress sent toward a link that was down, and sound segments were `unstable`: see journal/bugs/open/down-but-used.md.
 name: "fuzz-8100852"
 seed: 8100852
 duration_s: 80

@@ -1,4 +1,4 @@
-# A faulty ingress sent toward a link that was down, and sound segments were `unstable`: see journal/bugs/down-but-used.md.
+# A faulty ingress sent toward a link that was down, and sound segments were `unstable`: see journal/bugs/open/down-but-used.md.
 name: "fuzz-8101213"
 seed: 8101213
 duration_s: 80

@@ -1,4 +1,4 @@
-# Failed a check once: see journal/starving-flows.md.
+# Failed a check once: see journal/replaced/starving-flows.md.
 name: "soak-9002394"
 seed: 9002394
 duration_s: 240

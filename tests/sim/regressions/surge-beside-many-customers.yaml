@@ -1,5 +1,5 @@
 # No attacker. s2 surges, was claimed as a victim, and took four fifths of r3's link to r1. The twenty-one customers of
-# r3 then all lost alike, so none of them was claimed. Cut down from soak-88100049: see journal/bugs/starving-streams.md.
+# r3 then all lost alike, so none of them was claimed. Cut down from soak-88100049: see journal/bugs/open/starving-streams.md.
 name: surge-beside-many-customers
 seed: 1
 duration_s: 25

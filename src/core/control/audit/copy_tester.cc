@@ -10,7 +10,7 @@ constexpr routing::Penalty kTaken = routing::kPercent / 64;
 constexpr size_t kSearchWork = 12'800;
 
 // So long after an accusation, quick copies take twice their share of a link. Most routes round a suspect have a thin
-// link that is idle, and that sets the time to name it. See journal/where-the-time-goes.md.
+// link that is idle, and that sets the time to name it. See journal/runs/where-the-time-goes.md.
 constexpr Duration kHaste = 1s;
 // So long, the suspects that no accusation names get no routes. Their searches, copies and accusations would take the
 // processor and the links that the accused one's conviction waits for. They then have kHaste, whoever is convicted.

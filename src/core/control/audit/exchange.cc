@@ -49,7 +49,7 @@ bool is_thin(const Segment& segment, Span span) {
 
 // In a large mesh the summaries of all segments would come at one moment, and those of the thin ones in the same
 // interval. That is more work than any verdict's flood. So each segment has its turn, the same at both ends.
-// See journal/cheap-attacks.md.
+// See journal/decisions/cheap-attacks.md.
 class Turn {
  public:
   Turn(const Route& route, uint32_t mesh_size) : is_spread_(mesh_size >= wire::kLargeMesh) {

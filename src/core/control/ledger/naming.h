@@ -33,7 +33,7 @@ inline size_t count_named(const Route& part) { return part.size() - std::ranges:
 // The caller may know that they `are_explained`.
 bool is_named(const Route& part, const Segments& segments, size_t f, bool are_explained = false);
 // The lowest figure from `f` up by which it is named. Evidence *follows* by `f` if there is one, and so by every lower
-// f too: see journal/one-rule-for-evidence.md.
+// f too: see journal/decisions/one-rule-for-evidence.md.
 std::optional<size_t> lowest_f_naming(const Route& part, const Segments& segments, size_t f);
 
 // The parts of these segments that are named, and hold no shorter one that is. It may be a whole segment.

@@ -1,6 +1,7 @@
 // Finds the smallest set of hops, sizes and DSCPs that explains which probes were lost. A set is weighed by how much
 // likelier it makes the losses than one rate for all, less a price for each member. So it is named only on far more
-// than chance, and with every other hop that would explain the loss nearly as well. See journal/link-probes.md.
+// than chance, and with every other hop that would explain the loss nearly as well. See
+// journal/decisions/link-probes.md.
 #pragma once
 
 #include <span>

@@ -10,7 +10,7 @@ namespace tallymesh::probe {
 inline constexpr double kShareOfLink = 0.01;
 
 struct Plan {
-  // A box that drops 0.5% of a quarter of them shows within a minute or two. See journal/link-probes.md.
+  // A box that drops 0.5% of a quarter of them shows within a minute or two. See journal/decisions/link-probes.md.
   double pps = 200;
   uint32_t source_ports = 64;   // so that each of 16 equal paths is very likely to get one
   std::vector<uint32_t> sizes;  // of UDP payload. In a configuration, none stands for the usual ones

@@ -2,7 +2,7 @@
 // would find yet another way through it. So the site, as the certificates name it, is a shared risk.
 //
 // Two liars can make any site look dark. So only traffic whose own route has failed may keep off one. See
-// journal/dark-sites.md.
+// journal/decisions/dark-sites.md.
 #pragma once
 
 #include "control/routing/topology.h"

@@ -1,6 +1,6 @@
 // Finds one route without searching the whole map (A*). Two routers are at least as far apart as their distances from
 // this router differ, whatever has failed or is avoided. So a search that heads for the end which is nearer to this
-// router keeps to a narrow corridor. See journal/searches.md.
+// router keeps to a narrow corridor. See journal/decisions/searches.md.
 #pragma once
 
 #include "control/routing/paths.h"

@@ -2,7 +2,7 @@
 // site, for a small difference in cost, and on a large map that router runs out of CPU long before any link is full.
 //
 // Rail n is the nth transit router of every site. A route keeps to one rail, so n rails make n times a trunk's
-// segments, where a free choice at each site would make n^(k+2) times. See journal/rails.md.
+// segments, where a free choice at each site would make n^(k+2) times. See journal/decisions/rails.md.
 #pragma once
 
 #include "control/routing/paths.h"

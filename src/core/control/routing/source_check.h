@@ -1,6 +1,6 @@
 // An egress knows which router sent it a packet, and certificates say whose the packet's source is. If the two differ,
 // the ingress could have this router's customers answer a third. But a customer may have two ways into the mesh, so the
-// operator certifies those too. See journal/bugs/forged-sources.md.
+// operator certifies those too. See journal/bugs/fixed/forged-sources.md.
 #pragma once
 
 #include <set>

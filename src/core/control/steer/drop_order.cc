@@ -5,7 +5,7 @@
 namespace tallymesh::steer {
 namespace {
 
-// A dropper of 2% of 200 packets a second completes a series in 1.5 s on average. See journal/doubts.md.
+// A dropper of 2% of 200 packets a second completes a series in 1.5 s on average. See journal/decisions/doubts.md.
 constexpr int kDropsInASeries = 3;
 constexpr Duration kLongestGap = 4s;  // between two of them
 

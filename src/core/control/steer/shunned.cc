@@ -3,7 +3,7 @@
 namespace tallymesh::steer {
 namespace {
 
-// Routers that are shunned, times routers in the mesh: all of 45, or 12 of 160. See journal/few-routes.md.
+// Routers that are shunned, times routers in the mesh: all of 45, or 12 of 160. See journal/decisions/few-routes.md.
 constexpr size_t kMostShunnedWays = 2048;
 
 std::span<const RouterId> transit_of(const Route& route) {

@@ -3,7 +3,7 @@
 //
 // So a few of them wait here, and are counted only if the segment comes to exist: by a customer's packet, by one probe
 // too many, or because its other end asks. A summary therefore says just what it would have said, and each end decides
-// alone. See journal/held-markers.md.
+// alone. See journal/decisions/held-markers.md.
 #pragma once
 
 #include "base/hash_map.h"

@@ -5,7 +5,8 @@
 // that has lately been slow to answer gets longer. Both go by what this router saw, never by anybody's word.
 //
 // Where routers stall all around, each link that fails is work for all of them, and makes the stalls longer. So there
-// the dead time follows the stalls, and traffic leaves a dead neighbour by link/silence.h. See journal/collapse.md.
+// the dead time follows the stalls, and traffic leaves a dead neighbour by link/silence.h. See
+// journal/decisions/collapse.md.
 #pragma once
 
 #include "boundary/slowness.h"

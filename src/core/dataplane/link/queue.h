@@ -71,7 +71,7 @@ class Queue {
   double bytes_in(Duration time) const { return seconds(time) * bytes_per_second_; }
   double backlog() const { return static_cast<double>(lines_.load()) - credit_; }
   // Its usual queue would hold so few frames that chance decided who loses, and headers took up to a third of the link.
-  // See journal/thin-queues.md.
+  // See journal/decisions/thin-queues.md.
   bool is_thin() const { return bytes_in(limits::kQueueTime) < limits::kLeastStanding; }
   // In bytes. An ingress allows a busy link twice the usual wait.
   double depth() const {

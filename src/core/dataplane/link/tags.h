@@ -1,6 +1,6 @@
 // A session's keys at work. Content is read once, by GHASH. Its tag, its checksum and a train's digest are all SipHash
 // of that hash, so the hash itself is never revealed, even if a router that was resumed from a snapshot uses a counter
-// twice. The argument is in journal/trains.md, under "Why the tags are sound".
+// twice. The argument is in journal/decisions/trains.md, under "Why the tags are sound".
 #pragma once
 
 #include "boundary/commands.h"

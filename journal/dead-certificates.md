@@ -1,16 +1,0 @@
-# A dead certificate is dead everywhere
-
-A certificate stays in the map after a pardon has killed its key, and copies of what it says stay in the roster and in `learned_routes`. A tester found four places that went on believing one:
-[the roster](bugs/roster-keeps-a-disowned-key.md), learned routes that were [disowned](bugs/disowned-prefix-stays-routed.md) or [revoked](bugs/revoked-prefix-stays-routed.md), and [the check of sources](bugs/revoked-owner-keeps-its-sources.md).
-
-Now whoever keeps a certificate's word keeps its `wire::Credential`: the router, the generation, the signature's id, and the operator's key under which it was believed. `Router::is_dead` answers from that alone.
-The roster asks only about the signature, since flooding has its own rule for a revoked key.
-
-| option | why not |
-|---|---|
-| look only at `disowned` | a rotation lists what routers hold. A forgery that is left only in a file is neither kept nor disowned |
-| save whole certificates, and check them again | 57 µs each, on the forwarding thread, for every edge that is out of reach |
-| take a dead certificate out of the map | its serial keeps older ones out, and its links tell which routers lie behind it |
-| forget the routes at the pardon | most pardoned routers are soon back with the same prefixes, whose packets would leave by the default route meanwhile |
-
-None of those was built.

@@ -1,0 +1,49 @@
+# What a segment has lost is not forgotten
+
+**The problem.** Promise 2 broke for attackers that wait. Each outage was credited, and a failure faded in two minutes, so [a blackout every two minutes](../bugs/open/rare-blackouts.md) went free, and so did [four in half a minute](../bugs/open/every-allowance.md).
+A restart or a pardon [wiped out a thin segment's account](../bugs/open/late-verdicts.md), which then saved up for 20 s a second time.
+
+## Outages
+
+**The rule.** For ten minutes a judge remembers how many seconds of traffic each outage has cost, by the first link that failed. The worst is free. If the others come to 0.6 s, which is 2% of 30 s, the link or segment is `unstable` for 30 s: see [the manual](../../docs/policy.md#blackouts).
+
+Two earlier attempts counted outages, and gave dozens of verdicts on sound segments. This one differs in three ways.
+
+| | why |
+|---|---|
+| it counts what the far end missed, and not what was credited | the credit covers 1 to 1.5 s, and an honest failure loses about a dead time of that |
+| each link has its own memory | routers that restart in turn fail different links first. Row 30 forbids a verdict for that |
+| a link's judge counts the time for which routers behind it were cut off | on the only way no packet enters the segment during an outage, so the account of row 6 sees next to nothing |
+
+| simulated | before | after |
+|---|---|---|
+| a pair that blacks out for 1 s in 125 | never | 22 s after the second |
+| a router on the only way, for 4 s in 120 | at the third | at the second |
+| a gang with outages and normal overflow gets no verdict for, of 30 s | 23% | 14% |
+| `rolling-upgrade`: segments that are `unstable`, four seeds | 0 | 0 |
+
+**Cost.** A router that fails twice in ten minutes is `unstable` for 30 s, if others have no way but through it. So is a segment whose link has lost 0.6 s twice, or a quarter of a second four times.
+
+## The watchlist
+
+To keep the accounts through a restart would take a write for each interval, and a pardon must cancel debits. It is cheaper not to wait so long in the first place.
+
+| a thin segment does not save up | the verdict comes after | and came after |
+|---|---|---|
+| for 20 s after a trace along it went unanswered | 20 s, and 50 s at worst with a restart | 35 s, and 65 s |
+| for a minute after the pardon of an inner router | 38 to 49 s, on eight seeds | 45 to 64 s |
+
+**Cost.** Up to four times the summaries on those segments, unless the judge lags. In `fuzz-53`, whose attacker is silent, control traffic rose by 5% and the loss by 0.8 points. The prototype behind those figures watched all segments by that neighbour.
+
+A first form also watched the segments that *end* at a pardoned router, which show nothing of what it drops. `ARouterThatDroppedEverything` then failed: its attacker goes on lying after its pardon, and signs that no protected packet has arrived.
+That earns it a verdict after 74 s without the watchlist too, and the test ends after 65 s.
+
+## What the rule does not reach
+
+| bug | why |
+|---|---|
+| [congestion-excuse](../bugs/open/congestion-excuse.md) | Nothing is forgotten there: the loss is declared. Rows 3 and 7 demand opposite verdicts for the same counts. The lead is a guaranteed rate that grows to an equal part of the link, for which the far end would have to count ingresses. That was not built |
+| [down-but-used](../bugs/open/down-but-used.md) | It is one outage, and that must stay free. Its test fails as before |
+| [full-slots](../bugs/open/full-slots.md) | The verdict is remembered already, and waits for a slot's rest. Nothing new was built |
+| [lagging-judge](../bugs/open/lagging-judge.md) | With [this patch](lagging-judge.patch), for the commit that adds it, a judge that only pauses briefly holds counted loss against a segment. That mends the test, and 18 others of lagging routers hold. But on a shared host a judge's pauses are the only sign of its neighbours' longer ones, and no real routers were run with it. It is not kept |
+| five packets a second | The verdicts came at the same times, up to 86 s. So few losses are within the 4 packets that overflow always explains |

@@ -1,0 +1,47 @@
+# Whose prefix it is
+
+## The problem
+
+A router took each certificate in its map at its word, and knew nothing of those that it lacked. So packets reached routers that the mesh file does not give them to, with no attacker:
+[an aggregate took a gateway](../bugs/fixed/aggregate-takes-a-gateway.md), [an old owner kept a prefix](../bugs/fixed/old-owner-keeps-a-prefix.md), and [a backup won one back](../bugs/fixed/replace-from-a-backup-moves-a-prefix.md).
+
+Only the operator knows the truth, and the router that must lose is the one that will not, or cannot, show it. So the truth goes into the certificate of the router that would else get, or miss, the packets.
+
+## A gateway
+
+| rule | its owner has crashed | and is pardoned | and all have restarted |
+|---|---|---|---|
+| the longest prefix with an owner in reach | leaks | leaks | leaks |
+| only the longest, unless its owner is removed or its key dead | holds | would leak | would leak |
+| only the longest | holds | holds | would leak |
+| **and an aggregate names the prefixes within it** | holds | holds | holds |
+
+The first and last rows are the cases of `test_prefix_owners.py`. Of the second, only the crash was run. The rest is argued from the code.
+The last column is no rare case: it is any restart of the whole mesh, until the owner is up. To refuse every gateway while some certificate is missing would need no field, but one dead transit router would then stop all BGP's routes.
+
+The exception for a removed owner was not needed, as a withdrawal does its job.
+
+## A move
+
+| design | fault |
+|---|---|
+| the higher serial wins | a prefix cannot have two owners, and a new key from a backup has the highest |
+| each prefix has a date in its owners' certificates, and the latest wins | a longer prefix of the old owner still beats an aggregate. When one of three owners leaves, the other two are out of step until both have reloaded. A restored folder issues the true owner a certificate without the date |
+| **a withdrawal names the router, the prefixes and a serial** | it takes room: see below |
+
+Only the last was built. A withdrawal is compared only with the serials of the router that it names. So it needs no common clock, owners that stay are not touched, and a prefix that moves back is simply in a later certificate.
+`keygen --replace` asks no mesh file, so its certificate keeps the serial of the terms that it copied.
+
+A withdrawal goes to the owners of the longest prefix that holds the lost one, and to any router that gains a part of it. The old owner's new certificate has it too, which is the folder's memory while the prefix is nobody's. So the folder has no new file, and older ones open as they are.
+Routers that already had a part of it do not get it, or to remove one aggregate would change every certificate within it.
+
+**The old owner reloads first.** A tester found that an edge which had only learned the prefix then dropped its route, and sent by the host's default route until the new owner had reloaded.
+A withdrawal does not show whether the prefix is still in the mesh. To keep every withdrawn prefix routed would cut hosts off for good from one that has left it. So the old owner's certificate names the prefixes that took its place, and learning edges route those too.
+It changes again when they do.
+
+## What it costs
+
+A withdrawal takes about 15 bytes, and each prefix its text and 2. They stay, since an old certificate never expires. If they do not all fit into 128 KiB, the oldest are left out, the prefixes within an aggregate before those, and `keygen` warns.
+A gateway within an aggregate that has others' prefixes in it costs one more lookup. Neither that nor the time of `keygen` was measured.
+
+A prefix that goes to nobody stays with an owner that does not reload, and so does one whose new owner no running router knows. Both are in [the limits](../../docs/limits.md#what-a-verdict-can-say).

@@ -1,61 +1,0 @@
-# Status 0 takes most of the mesh
-
-## The problem
-
-[Signed answers](signed-answers.md) let the 2f + 1 nearest routers speak for the mesh, and their own maps said whether they were cut off. Five bugs had that cause:
-[a site whose links still look up](bugs/site-before-the-timeout.md), [routers that stood still together](bugs/paused-answers.md), [a site with an old key](bugs/stale-site-seals.md), and liars that [withhold a pardon](bugs/liar-withholds-the-pardon.md) or [draw the map](bugs/map-from-the-boaster.md).
-`tally pardon` had it too: it said "its old key is dead", with status 0, while two routers were silent.
-
-## The rule
-
-An answer is complete if over (n + f) / 2 routers were heard, or signed and hold the same. That decides the exit status only. [The manual](../docs/answers.md#who-holds-an-answer) has the cases.
-
-## The options for a large mesh
-
-| option | why not |
-|---|---|
-| Ask up to 65, and leave status 0 to a NOC | Every answer at one socket of a larger mesh would have status 3 |
-| A muster for each answer | By its budget, the fourth within five minutes goes unanswered at 640 routers, and a pardon then waits too. A larger budget would let one advertisement cause n signatures twice a second. Not built |
-| Remember the last muster | It shows nothing of a cut that came since. Not built |
-| **A canvass with more routes** | Chosen. The asker sends a message for each signature, so it multiplies nobody's work, and tools already share queries |
-
-Only the chosen one was built. An [earlier quorum](bugs/liar-withholds-the-pardon.patch) decided the verdict, and so let a crash take a conviction away.
-
-## What the design had to gain
-
-- **Who says how large the mesh is.** A median fails, as liars choose which answers to pass on: two liars and one correct router are then a mesh of three. So each signer signs n, and a set is a quorum if it is one by the word of each member. It has a correct member, and a liar that inflates n only leaves itself out.
-- **Signing is not agreeing.** A liar could pass on all the true answers beside its false story. So a signer counts only if it holds what is shown as fact, and no more verdicts or down links than that.
-- **1 KiB goes to the far routers.** By calculation, all items would come to 15 MB at 3,200 routers with 4,000 verdicts. The nearest still get them all.
-- **The asker paces itself.** Its routes make a tree, so it need only copy the budgets of the first four relays. A relay counts a short query as ¼ KiB, and its signer still as 1.
-- **Read again before asking again.** Signatures that hold more than an earlier reading are as good for the next, so the far routers are asked only every other try.
-- **`congested` need not be held by a quorum,** as it comes and goes within seconds. It cannot be left out.
-- **A pardon and a new key are items of a query,** and not a digest in a muster. A digest would differ for any other pardon that is on its way, and a NOC may not call a muster.
-
-## What failed
-
-- To keep a liar from showing one verdict twice, ids were compared without their namesakes' numbers. Two true convictions of namesakes then counted as one, with status 3. Evidence now tells them apart.
-- The tool gave up after 1 s without a signature, which had been ample for the nearest. A healthy mesh with a link of 600 ms in its middle then always gave status 3. The asker now tells the tool the longest round trip on its map, and the tool adds that, up to 4 s. A longer fixed wait would have slowed every answer beside a silent router.
-- The pardoned router was itself named as not reached, if only the folder had its certificate.
-- `tally pardon` reports a conviction that fell with the key, unless a router's story said that it had ended before. Once the ledger's dates came with the events, a conviction that was logged and not yet held read like that, and the test of that report failed. The earlier pardons now decide.
-- `explain --customer` at first needed every router. But the manual says to ask the ingress, and the answer says whose word it is, so that was undone.
-
-## Measured
-
-`bench/one_socket.py`, on four cores of a busy machine, with links of 2 ms. Three routers were each asked 6 or 12 times without a pause, and every answer was complete.
-
-| mesh | signers | first answer | median | worst |
-|---|---|---|---|---|
-| 7 routers, f = 2 | 7 | 0.05 s | 0.04 s | 0.51 s |
-| 200 with 14 links each, f = 5 | 108 | 0.45 s | 0.34 s | 0.47 s |
-| a plain ring of 200, f = 5 | 108 | 1.63 s | 1.44 s | 1.63 s |
-| 400 with 10 links each, f = 5 | 208 | 0.72 s | 0.72 s | 1.75 s |
-
-Before, an answer at one socket of the larger ones waited 1.4 s for links to time out. The worst of the smallest is the limit of two queries a second.
-With 3,200 routers and 4,000 verdicts, `bench/explain.py` went from about 1.5 s to 3.5 s. That includes its own time to sign for 1,600 routers, in Python.
-
-## What it costs
-
-- An answer at one socket costs (n + f) / 2 + f signatures, and the asker and the tool check each. A NOC hears a quorum itself, and costs 2f + 1 as before.
-- In a mesh of up to f + 2 routers, one that is off gives status 3. So does the larger side of a cut, unless it is a quorum: 5 of 9 with f = 2 are not.
-- Liars can force status 3 where they are the only way out, or in a mesh of 3f routers or fewer.
-- A pardon exits with 3 while any router is off or catching up, after 3.5 s. A rotation has one more step.
