@@ -137,6 +137,20 @@ def test_a_box_is_named_and_the_case_outlasts_its_repair_and_a_reboot(
         assert not verify(tmp_path, file)["valid"]
 
 
+@needs_root
+def test_a_full_disk_pushes_out_no_rounds(tmp_path: Path) -> None:
+    with Pilot(tmp_path, probe={"pps": 1000}) as pilot:
+        z = pilot["z"]
+        probes = z.state / "probes"
+        # The old file is sparse, and leaves room in the quota for just one more.
+        z.host.run(f"mkdir -p {probes}; mount -t tmpfs -o size=1m tmpfs {probes}; cd {probes}; mkdir from-a; "
+                   "truncate -s 63M from-a/00000001.rounds; head -c 1M /dev/zero > filler")
+        pilot.start()
+        folder = Path(f"/proc/{z.host.holder.pid}/root{probes}/from-a")
+        eventually(lambda: max(folder.iterdir()).name > "00000002.rounds", "a second try to keep a round", 120)
+        assert (folder / "00000001.rounds").exists()
+
+
 class ProbedMesh(SmallMesh):
     """On loopback. Only the link between a and b asks for probes."""
 

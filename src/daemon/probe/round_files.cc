@@ -59,15 +59,17 @@ fs::path rounds_folder(const fs::path& state, const std::string& neighbor, bool 
   return state / "probes" / ((is_outgoing ? "to-" : "from-") + neighbor);
 }
 
-// By bytes, or a router that keeps restarting would push its rounds out with short files.
+// By bytes, or a router that keeps restarting would push its rounds out with short files. A full disk leaves an empty
+// one for each round, and those must push out nothing.
 Descriptor RoundFiles::begin_file(const fs::path& folder) const {
   make_folder(folder);
   const std::set<uint64_t> numbers = numbers_in(folder);
   size_t kept = quota_.bytes_each;
   for (auto number = numbers.rbegin(); number != numbers.rend(); ++number) {
     const fs::path file = file_of_rounds(folder, *number);
-    kept += std::max<size_t>(fs::file_size(file), quota_.bytes_each / 64);
-    if (kept > quota_.files * quota_.bytes_each) fs::remove(file);
+    const size_t bytes = fs::file_size(file);
+    if (bytes > 0) kept += std::max(bytes, quota_.bytes_each / 64);
+    if (bytes == 0 || kept > quota_.files * quota_.bytes_each) fs::remove(file);
   }
   const fs::path file = file_of_rounds(folder, numbers.empty() ? 1 : *numbers.rbegin() + 1);
   Descriptor opened(
