@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """Memory over a long run of Harrowgate: the resident size of 640 real routers, attacks included.
 
-With --hosts nothing runs here: --out gets a bundle for each host (docs/lab.md), and --read reports on their records.
+With --hosts nothing runs here: --out gets a bundle for each host (docs/operate/lab.md), and --read reports on their records.
 Options that are not listed here, such as --pps 10000 or --seed 9, go to `tally lab`. Exits 1 if a limit is missed.
 """
 import argparse

@@ -2,7 +2,7 @@
 
 One page for each decision: the problem, what was tried, the numbers, and what we got wrong. A page's figures are from
 the time of its decision; [the README](../README.md#figures) has the latest. The manual has
-[a glossary](../docs/design.md#glossary). Most of these pages use [older names](decisions/the-move.md#the-words-of-older-pages).
+[a glossary](../docs/reference/design.md#glossary). Most of these pages use [older names](decisions/the-move.md#the-words-of-older-pages).
 
 The router was rewritten after its *first version*, `bb59a2c`, and again after its *second*, `27361cb`. Pages whose decisions were replaced are kept as they were
 written, so they name mechanisms and files that are gone.

@@ -1,4 +1,4 @@
-/* The epoch rule of docs/protocol.md, for one epoch T: do two connected correct routers ever seal different sets?
+/* The epoch rule of docs/reference/protocol.md, for one epoch T: do two connected correct routers ever seal different sets?
  *
  * Three correct routers stand in a line, 0 - 1 - 2, and the attacker is a neighbour of each. A record crosses a link
  * within one tick, fsync included, and a clock may be one tick ahead, so a crossing takes 2 hops + 1 tick of skew.

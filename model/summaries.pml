@@ -1,4 +1,4 @@
-/* Segment summaries of docs/protocol.md, for one interval and one share: can the ends of a segment whose routers are all
+/* Segment summaries of docs/reference/protocol.md, for one interval and one share: can the ends of a segment whose routers are all
  * correct sign that more arrived than was sent? Any set of packets could be the share, so this also shows that equal
  * counts have equal sums.
  *

@@ -1,5 +1,5 @@
 // Marks the one check of a test that an open bug breaks. The test passes only while that check fails, so a fix cannot
-// go unnoticed. Each bug that is named here is in the README or docs/limits.md, and in journal/bugs.
+// go unnoticed. Each bug that is named here is in the README or docs/reference/limits.md, and in journal/bugs.
 #pragma once
 
 #include <gtest/gtest-spi.h>

@@ -12,7 +12,7 @@ At 27361cb every guard against a false verdict had become an allowance without a
 | one lifetime for all routers | hold packets until they expire beyond the segment | `expire` |
 | a full link excused all that was not reserved | plead congestion on more routes than an ingress has slots | `many-routes`, `bulk-drop` |
 
-So the question was turned round: [all that is not confirmed is a debit](../../docs/policy.md#the-account), and each allowance is rationed or public. This page has
+So the question was turned round: [all that is not confirmed is a debit](../../docs/reference/policy.md#the-account), and each allowance is rationed or public. This page has
 the choices that were made after the first version of that, cb62847, which still broke promise 2 in two ways.
 
 ## Silence
@@ -128,7 +128,7 @@ On Sprint, 200 such packets a second double the mesh's control traffic.
 
 ## Corner cases
 
-Details that [the manual](../../docs/policy.md#the-account) leaves out, as they stood at `010bce74`.
+Details that [the manual](../../docs/reference/policy.md#the-account) leaves out, as they stood at `010bce74`.
 
 - A sum says nothing once one of its packets is lost. So for the shares that lost some, an answer carries a `Sample`: a Bloom filter of one hash and up to 1,024 bits, of the fingerprints in each direction.
   It covers the intervals in which the sender had at most 256 packets in that share. Loss only clears bits. A bit that only the receiver has set shows an altered packet: that is a debit of the whole summary, and no evidence.
@@ -155,3 +155,29 @@ From 32,768 on, an idle one that waits for its turn or for a link is looked at l
 No overflow explains a protected packet that kept within its floor. For intervals over 30 s old a router notes all that its queues dropped in them, and for those before a restart "any number".
 
 If the answer to the fourth brings no admission, the excess is a debit, and for a minute the segment gets no such wait again. A plea of over 4 packets for each inner router then makes it `lossy` at once.
+
+## Details from the manual
+
+The manual has these passages in shorter form, or not at all. They are as they stood for 0.4.0.
+
+**From `policy.md`, "The account":**
+
+Only these *allowances* keep a missing packet from being a debit:
+
+| no debit | up to |
+|---|---|
+| what the end's own queue dropped, or it sent on a route that a later router may be refusing | what it counted |
+| what it sent while a link of the segment was down, or in the 1 to 1.5 s before it knew (longer with a longer dead time) | the *outage budget*: one outage for each of the segment's routers, and another every 2 minutes, or when its far end restarts after a drain |
+| what it sent up to 2 s earlier still, if the segment's advertised delay is over 150 ms; 1 s up to 316 ms | the rest of that budget, which this failure must have found whole. It is paid only to avert a verdict |
+| the intervals in which an end stalled for 250 ms or more and a link failed. That end may have been resumed from a snapshot | the same |
+| an inner router's overflow | 1% of the last 30 s, plus 4 packets |
+| a burst of overflow, as when traffic moves | one interval in 10 minutes. Once the segment has had packets in six intervals, in that direction, it must fit within the 1.7% above |
+| more overflow | any amount, while that router is [`congested`](../../docs/reference/protocol.md#overflow-and-admissions) |
+
+A segment is also `unstable` if:
+
+- it has [blacked out again](../../docs/reference/policy.md#blackouts);
+- it has an outage beyond its budget, or twelve in close succession while the upstream end pauses or lags;
+- it has lost more than overflow explains, and an inner router has restarted, lost its counts and admitted nothing;
+- an interval of 10 packets or more goes unanswered because links keep failing, or because the far end fell silent and then lost its counts; or
+- packets or reports keep arriving by it for 10 s while one of its links is said to be down.

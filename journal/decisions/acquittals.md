@@ -3,7 +3,7 @@
 **The problem.** A router that was near trouble stayed a suspect for ten minutes, however innocent. Harrowgate's victims [stayed split](../bugs/open/harrowgate-after-convictions.md) beside a wide way through a convict's neighbour.
 And as no evidence could bring starving traffic back, a timer had to: a bucket that lost 90% [went back to its dropper](../bugs/fixed/back-to-the-excluded.md).
 
-**The rule.** Traffic whose way does not work sends copies along a better one, and 200 that arrive acquit the suspects there: see [the manual](../../docs/policy.md#coming-back).
+**The rule.** Traffic whose way does not work sends copies along a better one, and 200 that arrive acquit the suspects there: see [the manual](../../docs/reference/policy.md#coming-back).
 The rule for 90% is gone, and so is the limit that let split flows seek one way only in large meshes.
 
 ## From the prototype
@@ -55,3 +55,16 @@ So copies acquit no router that is suspected for its links' failures, and the te
 - Trials of doubted queues, of homes and of suspects are two classes. One would do if each doubt knew which customers may stand for its victim.
 - An ingress forgets its victims in a restart, and any customer's copies count until the next harm.
 - Where an egress has several victims of attacks, the copies of any of them count.
+
+## Details from the manual
+
+The manual has these passages in shorter form, or not at all. They are as they stood for 0.4.0.
+
+**From `policy.md`, "Coming back":**
+
+- When 200 have arrived, and no suspect has dropped any, those suspects are *acquitted* for that egress. Traffic that loses nothing still keeps off them for 10 minutes.
+- A router that is suspected for its links' failures is tried only after its [pause](../../docs/reference/policy.md#congested-links).
+- If the egress has victims of an attack, only their packets are copied and count.
+- A trial ends if other queues drop over 5% of the copies. One that a suspect fails puts off its trials for every egress, by 4 to 32 s.
+- A failed trial doubles that number. New trouble after an acquittal, even one failed link, quadruples it.
+- An ingress tries four egresses at once. It has 1,600 such copies in hand, and earns one a second and one for every 1,000 packets.

@@ -111,3 +111,14 @@ The test of repeated floods keeps its workload and forbids blame on four rows, b
 That is rarer [now](#flood-after-flood).
 
 **The test of repeated floods** has lost its mark, and keeps its workload and its demand. But it now runs alone, as one row in six is still harmed on a third of a core. A new test has the crowded case, and is expected to fail.
+
+## Details from the manual
+
+The manual has these passages in shorter form, or not at all. They are as they stood for 0.4.0.
+
+**From `policy.md`, "Dropping load":**
+
+| role | when | it |
+|---|---|---|
+| ingress | its gaps between polls reach 45 ms | drops its customers' packets before it numbers them (`shed`): at most 95%, and never the first 2,000 a second (fewer with a `batch_ms` over 7: 700 at 20). A customer of whose packets it makes test copies keeps 2,000 a second more to that egress. Shedding takes 1 s to reach its most, and 1 s to end. With `batch_ms` that takes 3 s for as long as the router lags or sees a shortage around it. With `batch_ms`, a router also reads control messages before its customers' packets, and waits up to 50 ms for the disk to store a new record, so as to obey it sooner. That takes at most 2% of its time |
+| transit | its socket has not been empty for 10 ms, and is half full or 150 ms behind | sends its neighbours `slow_down`, asking for 80% to 20% of the rate that it reads from a busy link. It raises that limit as it keeps up, and ends it after 1.5 s. If the socket holds over 600 ms of work, it also discards the busy links' backlog. It then keeps the limit near the rate that it has measured, until it has had no backlog for ten times as long as the discarded work would have taken, or for a minute. Not with `batch_ms` |

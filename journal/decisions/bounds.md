@@ -62,7 +62,7 @@ met one collision could have learned about the key. Both now pass through SipHas
 
 ## Corner cases
 
-Details that [the manual](../../docs/protocol.md#packets) leaves out, as they stood at `010bce74`.
+Details that [the manual](../../docs/reference/protocol.md#packets) leaves out, as they stood at `010bce74`.
 
 - **The MTU** of customers is the datagram's size less 72 bytes: 1,400 on a 1,500-byte IPv4 link. That fits routes of up to eight
   routers. On a longer one a packet that does not fit is sent as two, with consecutive numbers of one run. Their plaintexts are a byte 0
@@ -75,7 +75,7 @@ this is logged as `REFUSED`. Whoever judges that statement applies the same test
 one without cause is only an excuse. Packets can outrun a certificate, so for 3 s after one has come, a route through its router is credited as if it were refused further on.
 For as long, a route over a link that the certificate has taken out is credited but still forwarded, as the router before this one may not have heard.
 New blame is enforced after 0.25 s at a route's ingress, and 1 s later at each further router (10 s in all, on a route of over ten), so that what one correct router passes on the next does not refuse.
-A router that a packet reached over a blamed link waits only 0.25 s. Meanwhile a packet is credited only if a link ahead has just come up, since the router beyond it may have heard much sooner or later. A convicted router can therefore send only in its own name, and gets only its own line in a queue: an egress [sends none of its packets on](../../docs/edge.md#what-an-egress-refuses).
+A router that a packet reached over a blamed link waits only 0.25 s. Meanwhile a packet is credited only if a link ahead has just come up, since the router beyond it may have heard much sooner or later. A convicted router can therefore send only in its own name, and gets only its own line in a queue: an egress [sends none of its packets on](../../docs/install/hosts.md#what-an-egress-refuses).
 
 Routers on the way only skip over a report's sets of numbers. The ingress expands them once it has checked their tags, takes one note from each router, and refuses a set of blemishes with over 32 ranges.
 It reads at most four reports for each packet that it has sent.

@@ -9,7 +9,7 @@ An author's `lossy` and `unstable` verdicts stand in 32 slots, and the version w
 - After the clocks went back, only the author could give a verdict a usable date. While it was away the verdict lay *dormant*, and traffic returned to the bad link:
   [seal-forgets-the-conviction](../bugs/fixed/seal-forgets-the-conviction.md).
 
-The rule as built is in [the protocol](../../docs/protocol.md#declarations). It deletes doubted slots with their head count and ten minutes, filling from the last slot down, signing anew after a step, and dormant declarations.
+The rule as built is in [the protocol](../../docs/reference/protocol.md#declarations). It deletes doubted slots with their head count and ten minutes, filling from the last slot down, signing anew after a step, and dormant declarations.
 `era` is still read, for old stores, and a lifting of an old verdict repeats it.
 
 ## Rank

@@ -42,3 +42,32 @@ A TUN device dies with its daemon, and takes the kernel's routes along. A routin
 | systemd holds the descriptor | **Chosen.** No route changes under either, and 1.2 million are followed again 1.3 s after a kill. A stop still removes the device |
 
 The second was seen with a stand-in that speaks systemd's protocol, and not under systemd itself.
+
+## Details from the manual
+
+The manual has these passages in shorter form, or not at all. They are as they stood for 0.4.0.
+
+**From `alerts.md`, "Full links":**
+
+longer one, unless it would take over 30% of that way or [many routers are `congested`](../../docs/reference/policy.md#avoiding-congested-routers). The router withdraws its word after 5 quiet minutes. One that has just restarted may say only that it cannot tell, which `tally explain` calls a precaution. One whose link is too thin for its segments' [summaries](../../docs/reference/policy.md#summaries-that-wait) says that, and needs more capacity there.
+
+Here `busy` really is, and `stuffer` drops a customer's packets and fills its own link with junk:
+
+```console
+$ tally explain
+stuffer is congested. That is its own word. It is not blamed, and is still used.
+[...]
+Neighbours    They leave it open: a link was full, and the traffic of its own customers can fill it
+              beside theirs.
+Links         stuffer to e: neighbours handed it up to 17% of the link's capacity, which entered at
+              a (17%). e saw it full. The rest is stuffer's own: its customers' packets, or junk.
+
+busy is congested. That is its own word. It is not blamed, and is still used.
+[...]
+Neighbours    They bear it out: they handed it enough to fill a link.
+Links         busy to d: neighbours handed it up to 127% of the link's capacity, which entered at b
+              (110%) and a (17%). d saw it full. busy says that it is offered 129% now.
+```
+
+`stuffer` looks just like a correct router whose own customers fill the link, so only you can tell, from what they send.
+**The mesh will not exclude it** while it spares protected packets, and traffic that has no other way goes on losing.

@@ -37,3 +37,11 @@ Ten plain routers on loopback, with four cores of a host whose load was about 10
 
 `diff` asks what `show status` does, and one more question of each router, 128 at a time. It floods nothing. An answer has 1.7 kB here. Among 640 edges with 9,000 links
 a router's files make about 14 kB, so 9 MB in all, and the rehearsal took 1.0 s and 63 MB. It was not run against 640 routers. `--json` adds no question to the other commands.
+
+## Details from the manual
+
+The manual has these passages in shorter form, or not at all. They are as they stood for 0.4.0.
+
+**From `mesh-file.md`, "Which routers are behind":**
+
+`--json` has a list of names for each of these, `unwritten` for those that still need `tally keygen`, and `routers` with up to 32 `differences` of each, besides [the usual keys](../../docs/operate/incident.md#what-an-answer-lacks).

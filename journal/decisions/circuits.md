@@ -9,7 +9,7 @@
 | a link and a session for each circuit; not built | Routes, segments, statements and evidence name routers, not wires. All would need a circuit, and one flow would still get one circuit |
 | one link, with a queue and a numbering for each circuit, and flows hashed; not built | No wait for the slowest circuit. But a transit router cannot see flows, only runs, and "the link was full" would no longer follow from what arrives |
 | the daemon sprays datagrams, and the core knows nothing; not built | The core would take every overtaken datagram for a stale or lost one, and could not follow the capacity |
-| **one session, spread by the core** | Order and repair were already there. 2.00 times one circuit at 300 Mbit/s, and 1.98 at 1,000: [the figures](../../docs/circuits.md#measured) |
+| **one session, spread by the core** | Order and repair were already there. 2.00 times one circuit at 300 Mbit/s, and 1.98 at 1,000: [the figures](#details-from-the-manual) |
 
 A plain link pays one branch for each datagram.
 
@@ -33,9 +33,30 @@ The floors of parallel circuits are no longer remembered: see `HaveOnlyTheFloors
 
 ## Corner cases
 
-Details that [the manual](../../docs/protocol.md#circuits) leaves out, as they stood at `010bce74`.
+Details that [the manual](../../docs/reference/protocol.md#circuits) leaves out, as they stood at `010bce74`.
 
 Each numbered datagram or train goes to the circuit that has been given least for its capacity, in turns of 0.1 ms, and each turn takes that circuit's next source port. Hellos and probes take the circuits in turn, and greetings go on all.
 
 It is up if both ends accept it, or, if none is, if both hear it. Until checks come, only the first circuit is up. A check carries a receipt, but does not show its sender alive.
 The spread is how far the slowest circuit lags. Repair waits for both ends' spreads, and 10 ms more over a bundle. What a circuit loses as it fails does not count against the wire.
+
+## Details from the manual
+
+The manual has these passages in shorter form, or not at all. They are as they stood for 0.4.0.
+
+**From `circuits.md`, "Measured":**
+
+`sudo bench/parallel.py --seconds 4`: one TCP flow between two routers in network namespaces, over cables of 1 Gbit/s, on three cores of a busy virtual machine.
+
+| link | Mbit/s | against one | link failures and verdicts |
+|---|---|---|---|
+| one circuit | 888 | 1.00 | none |
+| two circuits | 1,756 | 1.98 | none |
+| after one is cut under full load | 889 | 1.00 | none |
+| a bundle of two, 256 source ports, certified at 90% | 1,599 | 1.80 | none |
+
+Topology files take `circuits` too, without addresses. In `tally sim`, a `cut` or `impair` event with `circuit: 2` strikes only the second circuit of its links.
+
+**From `circuits.md`, "In the mesh file":**
+
+`tally keygen` writes the first circuit into `tallyd.yaml` under the neighbour's name, and the others as `fra/2`, `fra/3` and so on.

@@ -33,7 +33,17 @@ No rule of the queue mends that without taking more from the unclaimed, who [pay
 
 ## Corner cases
 
-Details that [the manual](../../docs/policy.md#queues) leaves out, as they stood at `010bce74`.
+Details that [the manual](../../docs/reference/policy.md#queues) leaves out, as they stood at `010bce74`.
 
 - Ingresses that never wait have no weight there, and can be most of the traffic. So in a queue of over 32 KB the rescued weigh four times as much again, while together they have had under a third of the last 128 to 256 KB.
   So do an ingress's other victims, [by now in any queue](equal-parts.md), while they and the rescued have had under half as much as the ingresses without victims, and all victims together under twice as much.
+
+## Details from the manual
+
+The manual has these passages in shorter form, or not at all. They are as they stood for 0.4.0.
+
+**From `policy.md`, "Victims":**
+
+| a victim of | is |
+|---|---|
+| congestion | a customer or flow that loses over 1.25% on six occasions 250 ms apart, and three times as much as the rest of its route. A customer need not lose more than the rest if it sends most of the route's packets, or if all that traffic fits the guaranteed rate |

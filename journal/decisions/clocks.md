@@ -14,7 +14,7 @@ off for 8 s when it booted 30 s ahead, and two random simulations had outages af
 ## What replaced it
 
 Each end tells the lag that it sees, so a reading is an interval that holds the truth. And the vote is weighed by
-islands, which the link-state database shows for free. [The protocol](../../docs/policy.md#clocks) has the rule.
+islands, which the link-state database shows for free. [The protocol](../../docs/reference/policy.md#clocks) has the rule.
 
 Seconds of traffic that the worst stream lost, median and worst of 40 runs. There are six sites of four routers, whose
 clocks are off by up to 200 ms; a wrong one is off by 1 s to an hour. "Never" is to the end of the run, 32 s on.
@@ -72,7 +72,7 @@ and ten from the router's own last epoch. A liar can stop sealing for that long 
 
 ## Corner cases
 
-Details that [the manual](../../docs/policy.md#clocks) leaves out, as they stood at `010bce74`.
+Details that [the manual](../../docs/reference/policy.md#clocks) leaves out, as they stood at `010bce74`.
 
 A router takes its time from its wall clock at boot. If that is not synchronised, and is over a minute before the end of a range of epochs that the router's disk shows as spent, it adds the difference, in whole minutes. Once in a boot it steps likewise past epochs that have been proven spent for 3 s.
 

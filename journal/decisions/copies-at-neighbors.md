@@ -78,3 +78,19 @@ No design was found that is both simple and sound. These were weighed, and none 
 | The new key's certificate carries the old secret, which the operator can work out by a key exchange | That opens the pages, but does not show who wrote them. A key that is lost may be stolen, and a thief with one lying holder could then make up any counts. Today the answer names a gap |
 | The same, and believe only what `f` + 1 holders give alike | That takes 2`f` + 1 holders, and a vote on each record, as their pages differ |
 | Shares of the secret at the neighbours | The same doubt. And libsodium has no threshold scheme, and 2`f` + 1 neighbours would be needed |
+
+## Details from the manual
+
+The manual has these passages in shorter form, or not at all. They are as they stood for 0.4.0.
+
+**From `customers.md`, "The copy at neighbours":**
+
+What is new leaves once a minute, or within seconds at a quiet router. After a lost disk, an old one or a snapshot, the router takes back what it lacks as soon as its links are up, and counts nothing twice. There is nothing to set or do.
+
+| | |
+|---|---|
+| still lost, and named as a gap | what was counted after the last copy: up to about two minutes, or all the time that the router was cut off. Also what all holders have lost or withhold |
+| a new key | cannot open the copy. If the disk was kept, the router makes a new one |
+| speed | 1% of the link, and at least 2 and at most 256 KB/s. Until all has come back, the answer names the rest as a gap. A first copy, or one made again, sends the oldest counts first |
+| at the holder | `copy-ID-*.pages`: up to 80 MB for each neighbour, while the disk has 128 MB free. They go when the router is no longer a certified neighbour |
+| at the owner | `recovered-*`: up to 64 MB that have come back. `copies.progress` says how far each holder is: delete it while the router is stopped to fetch everything again, as after damage to an old file of counts |

@@ -21,3 +21,18 @@ Files of 0.2.0 do not say when the router was idle, so in those only damage show
 **Tests that changed.** Two in tests/daemon/customer_files_test.cc counted damaged files. They now name the exact time that is missing.
 
 **Second reader.** Both are as strict. `SeeNoGapInIdleTime` no longer forgives a quick restart, which is stricter. Slow syncs, late questions and a restore of old files each showed a bug: [slow-sync-loses-counts](../bugs/fixed/slow-sync-loses-counts.md), [late-question-shifts-the-time](../bugs/fixed/late-question-shifts-the-time.md) and [old-counts-hide-a-gap](../bugs/fixed/old-counts-hide-a-gap.md).
+
+## Details from the manual
+
+The manual has these passages in shorter form, or not at all. They are as they stood for 0.4.0.
+
+**From `customers.md`, "What is kept, and what is not counted":**
+
+The counts are in the state folder, as `customers-*.counts`, and `customers.names` says since when each prefix has had its name. The oldest go only when all fill 64 MB: after about 30 days of one busy customer, or a day of a thousand. They are written and synced every 2 s, or less often as there are more rows: once a
+minute from 600 on. Each active customer is a row, and so is each cause and place of its losses. That is also the precision of `--since`, and what a crash or a loss of power costs. A clean restart loses none, and a damaged record only itself. They are not written while the disk has under 64 MB
+free, and failing to write them costs no traffic.
+
+Counts are dated by the mesh's time. For each router that has the customer, or has told its ingress of drops, the answer says from when on it has counts for all of the customer's present prefixes (`kept_from` in `--json`), and which times they do not cover (`gaps`), whatever the cause:
+a stop, a crash, a full, damaged or restored disk, or a wrong clock that no neighbour could correct.
+
+- Beyond 1,024 combinations of customer, cause and place in one write, losses are counted without their place.

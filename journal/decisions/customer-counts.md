@@ -63,3 +63,25 @@ Planting those accusations in one store only, with f = 2, stalled the routers th
 ## Edited tests
 
 `test_flooded_egress.py` has its firewall in a function, which a new test shares. Nothing in it changed.
+
+## Details from the manual
+
+The manual has these passages in shorter form, or not at all. They are as they stood for 0.4.0.
+
+**From `customers.md`, "Answering a customer's complaint":**
+
+| cause | the packet | its place |
+|---|---|---|
+| `egress` | arrived, but the egress's host could not keep up or [may not have it](../../docs/install/hosts.md#what-an-egress-refuses). Only the egress knows, so name the customer there too, and ask both. A prefix of its `customers` claims a source only if it lies within the certified prefix, and the host's route into the mesh, by which that source is reached. So name each site, and not an aggregate | the egress |
+
+Two kinds of drop cannot be laid to a customer. The answer gives them by router, and says what the loss would be if all were this customer's:
+
+| in `--json` | the packets |
+|---|---|
+| `unread` | overflowed the host's TUN queue before the ingress read them. Up to 64 KB of one TCP flow may count as one |
+| `undelivered` | were dropped by an egress that has no customer for their source, or as spoofed, or while its firewall was missing. They include what an egress laid to a customer within which the ingress has another that the egress lacks. For an egress that you do not ask, that has lost counts, or that does not have this customer, they include the rest of what it has told the ingress of, which leaves out what its firewall has dropped as spoofed |
+
+**From `customers.md`, "Metrics":**
+
+A round trip is a packet's way to its egress, queues included, and the report's way back. A flow gives one for each 256 packets, or every few seconds once it has had 32.
+`other` and the first 255 customers that the router is given have series of their own, which begin at 0. The first 256 egresses that have traffic after a start have theirs too. The rest share the label `*`. `tally explain` knows every customer.

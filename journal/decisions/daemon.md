@@ -63,3 +63,13 @@ installed in a fresh Debian 12 root, booted with `systemd-nspawn` (systemd 252),
 `tallyd` ran as its own user with `CAP_NET_ADMIN` alone, a read-only root and the system call filter, made its TUN device
 and carried pings. It was restarted after SIGKILL, a bad file failed `reload` and left it running, and a bad file at
 start was not retried. Nothing needed changing. `DevicePolicy` was not put to the test: the container had the device cgroup read-only.
+
+## Details from the manual
+
+The manual has these passages in shorter form, or not at all. They are as they stood for 0.4.0.
+
+**From `recovery.md`, "A lost or damaged disk":**
+
+| if | the router | you |
+|---|---|---|
+| `store.db` is damaged, has an entry that fails its checksum, or has fewer commits than the file `commits` counts | keeps it as `store.db.damaged-N`, and recovers the latest blame and pardons from a spare copy in `commits`, or from its journal | need do nothing |

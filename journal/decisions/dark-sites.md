@@ -25,3 +25,11 @@ The two runs of one part alone also sent findings in other ways. The prototype o
 A site's routers are found among the neighbours of the two that were lost, so a site that is not well joined within is avoided only in part.
 
 **Open.** A quarter of the first second's packets still do not arrive in it. One stream across one dark site loses nothing, so we suspect thin routes, each of which waits for a notice of its own. That was not shown.
+
+## Details from the manual
+
+The manual has these passages in shorter form, or not at all. They are as they stood for 0.4.0.
+
+**From `policy.md`, "Egress and primary route":**
+
+A [site](../../docs/install/mesh-file.md) is *going dark* if two routers have lost links to two of its own within 6 s, and none of its routers has advertised since. Two liars can feign that, so only traffic whose primary route has just failed, and backups, keep off the site.

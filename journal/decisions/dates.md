@@ -89,3 +89,12 @@ On 40 other seeds that scenario failed twice before, and never after.
 On a line of 12 real routers, two held full-sized packets for 1.5 s each. Before, 789 of 6,400 arrived. Now all do.
 
 **A trap.** The two fields that summaries no longer use stay declared. A router takes a summary only if it serialises to the same bytes again, and protobuf writes unknown fields last. With the fields reserved, stored evidence that held them would have been refused.
+
+## Details from the manual
+
+The manual has these passages in shorter form, or not at all. They are as they stood for 0.4.0.
+
+**From `policy.md`, "The account":**
+
+A segment is also `lossy` if it delivers 10 more [undated packets](../../docs/reference/protocol.md#counting) than are missing, since it must have invented them. Fewer are a strike, and so are any that only overflow could account for.
+That is not judged if, since 10 s before those intervals, one of its links has failed, or the upstream end has restarted, stood still or been short of CPU.

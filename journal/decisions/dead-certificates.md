@@ -14,3 +14,12 @@ The roster asks only about the signature, since flooding has its own rule for a 
 | forget the routes at the pardon | most pardoned routers are soon back with the same prefixes, whose packets would leave by the default route meanwhile |
 
 None of those was built.
+
+## Details from the manual
+
+The manual has these passages in shorter form, or not at all. They are as they stood for 0.4.0.
+
+**From `pardons.md`, "When it is done":**
+
+Once the router runs with its new key, that still says who lacks the pardon, but always exits with 3: you may have meant to kill that key.
+In a lab, `tally pardon NAME` does not poll.

@@ -83,7 +83,7 @@ The same reader found no way for gathering, or for statements that a router pass
 
 ## Corner cases
 
-Details that [the manual](../../docs/policy.md#test-copies) leaves out, as they stood at `010bce74`.
+Details that [the manual](../../docs/reference/policy.md#test-copies) leaves out, as they stood at `010bce74`.
 
 Once a suspect is convicted, copies go only through those that still stand in an accusation. Only for such a suspect do they cross what is `lossy` or `unstable`.
 
@@ -99,3 +99,20 @@ One that has had no route for 6 s gives way to any other. It ends then, unless a
 
 A restart forgets all this. So for each accusation that it finds as it starts, and that is under 10 minutes old, an ingress takes for harmed the routes that were its
 shortest before it, or shortest round those of its suspects that are in no accusation, and that cross it. It suspects the same routers, and copies all its customers' packets to those egresses.
+
+## Details from the manual
+
+The manual has these passages in shorter form, or not at all. They are as they stood for 0.4.0.
+
+**From `policy.md`, "Test copies":**
+
+| | |
+|---|---|
+| they begin | once trouble is placed on a link, or packets arrive forged or reordered. Delay and missing reports only move traffic |
+| they go first | through suspects that are in an accusation. The others wait 0.5 s, and then have 1 s even if one of those is convicted |
+| they look like | the victim's packets: the same class, rank and length, encrypted afresh, and at most one on a route for each real packet |
+| each suspect gets | 1,500 after each trouble, at up to 250 a second. One that is in an accusation first gets 750 at 2,000 a second. What a thin victim has left of those after 2 s is made of any customer's packets to that egress |
+| they are limited to | 30% of any link (60% in the first second of an accusation), four egresses at once, and 3 minutes for each |
+| they are sent again | every 4 minutes while the old route is `lossy`, so that a dropper's probation does not run out; and after a restart, for accusations under 10 minutes old |
+
+Each accusation is work for every router. So further accusations of a router that is already in one are held for 1 s, or (`f` + 2)/4 s if that is longer, in case they add up to a finding. Most routers then store only the first accusation and the conviction.

@@ -48,3 +48,20 @@ The state folder is sought in its usual place, and by the file's line for `state
 | A disowned certificate | Its prefixes lose their discard routes too | The operator has said that they are a thief's, who could otherwise cut the host off from any address for good |
 
 **A wrong guess.** It seemed enough to pass over our own discard route when it is the answer to a search among the host's black holes. But it hid a longer black hole that leads to a nexthop object, and an aggregate was split without need. An old test caught it. Ours are left out before the search.
+
+## Details from the manual
+
+The manual has these passages in shorter form, or not at all. They are as they stood for 0.4.0.
+
+**From `edge.md`, "While tallyd is not running":**
+
+| when | the discard routes |
+|---|---|
+| `tallyd` runs | follow its routes: `routes`, what it has learned, and the parts of aggregates |
+| it is stopped or killed, or `tally0` is down | stay |
+| the host boots | are added before the network is up, by `tallyd-discard.service`. If the router's files are unfit for a start, it also adds those of the last run, from `discard_routes.yaml` in the state folder. Without the package, run `tallyd --discard`. An aggregate is discarded whole until `tallyd` starts |
+| the state folder is lost | stay until every router is in reach, and so has shown which prefixes are left |
+| the package is purged | go |
+| `tallyd` starts with another `tun`, or none | stay until the next boot. To remove them: `ip route flush type unreachable proto kernel`, and the same with `-6` |
+
+Two kinds of route to the same prefix serve without being named: a floating static route of FRR's, which it installs with the metric 20, and one that is first added after `tallyd` has stopped.

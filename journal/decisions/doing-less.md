@@ -20,7 +20,7 @@ Only the last one is resent now, as in TCP's tail loss probe (31 MB).
 
 ## The rules
 
-[The manual](../../docs/policy.md#stalls-all-around) has them. All but the repairs need `shortage` from more than `f` neighbours, so faulty routers cannot bring them about where no correct router sees one. Where one does, [a single neighbour's stalls were enough](../runs/second-reading-speed.md#found) at first, and the figures below are of that rule. A stall must now be the router's own, or be reached by more than `f` neighbours; one neighbour's bears only on the link to it. And all follow the length of stalls that have *ended*, as a silence may be a crash.
+[The manual](../../docs/reference/policy.md#stalls-all-around) has them. All but the repairs need `shortage` from more than `f` neighbours, so faulty routers cannot bring them about where no correct router sees one. Where one does, [a single neighbour's stalls were enough](../runs/second-reading-speed.md#found) at first, and the figures below are of that rule. A stall must now be the router's own, or be reached by more than `f` neighbours; one neighbour's bears only on the link to it. And all follow the length of stalls that have *ended*, as a silence may be a crash.
 
 ## What each gains by itself
 
@@ -81,3 +81,17 @@ So the loss was no better, and one attacker was excluded but not named. A cut th
 
 In a storm, a router with a slow neighbour stops sealing after 10 s. A neighbour that was given up counted as slow for another half minute. No record waits for a link without a session, and when it is back it counts again.
 So promise 4 rests on what it did: a record that comes late after a cut takes the seal back. In `AStormThatLasts` a dead router's neighbour seals 18 epochs, where it sealed none.
+
+## Details from the manual
+
+The manual has these passages in shorter form, or not at all. They are as they stood for 0.4.0.
+
+**From `policy.md`, "Stalls all around":**
+
+| after a stall of | the router |
+|---|---|
+| over 0.25 s, for 5 s | moves one bucket in 2 s for load. It suspects no route for delays, missing reports or failed links, and for excuses only after a lone loss. Victims move as ever |
+| over the dead time | gives every neighbour four times that stall, up to twelve dead times or 10 s. It sends an eighth of the probes, and leaves half the stall between handshake messages, up to 2 s |
+| the same | leaves twice the stall between its advertisements, up to 10 s, and passes others' on only by [feeds and offers](../../docs/reference/policy.md#flooding). Drains, a shutdown and new certificates do not wait |
+
+The longest recent stall counts that it has had itself, or that more than `f` neighbours have reached, and halves every 10 s. One neighbour's longer stall counts only for the link to it. A crash is then advertised later, and [fast reroute](../../docs/reference/policy.md#fast-reroute) carries its traffic meanwhile.

@@ -14,7 +14,7 @@ How much is lost cannot settle it. In `stay-home` an honest queue drops 2 to 3% 
 ## What was chosen
 
 1. **Queues drop in an order that the ingress knows.** Every other packet of a run is drop-eligible, by a hash of its sequence number, so nothing is added to the stamp. A dropper that picks by customer hits both kinds.
-   Three drops [out of turn](../../docs/policy.md#suspected-queues) make a sure suspect, at any size.
+   Three drops [out of turn](../../docs/reference/policy.md#suspected-queues) make a sure suspect, at any size.
 2. **Overflow alone makes only a guess**, for which no flow is split. It needs what that link passes to the victim's egress to be under a tenth of it.
 3. **Copies clear either kind of suspect**, but only while its detour loses packets. So a victim still does not return while another way works.
 
@@ -87,7 +87,7 @@ After a restart, a doubted queue is an ordinary suspect, which copies do not cle
 
 ## Corner cases
 
-Details that [the manual](../../docs/policy.md#suspected-queues) leaves out, as they stood at `010bce74`.
+Details that [the manual](../../docs/reference/policy.md#suspected-queues) leaves out, as they stood at `010bce74`.
 
 - It drops *out of turn*: a packet that is not drop-eligible, while on each side one of the two nearest eligible ones, of no lower rank, arrives. It takes three such drops, 80 ms to 4 s apart, of protected packets or of traffic that takes a fifth of the link, which must carry over 0.6 Mbit/s.
 - It goes on dropping protected packets, although its link's load explains no loss of a quarter, and what it passes to that egress is under a tenth of the link: under a third, if the victim loses nine times as much as the rest.
@@ -99,3 +99,16 @@ and 640 of the victim's have arrived, or none for 20 s. All three figures double
 A router that is *in doubt* is shunned in the same way, and no bucket goes to one in order to shun another. Under 100 packets a second to an egress, a loss of 2% moves the traffic before it can show a victim.
 So a router whose queue has worn out the patience of such a bucket is in doubt for that egress, for 10 minutes. An ingress forms one such doubt in 5 s, with a burst of eight.
 The routers inside a `lossy` segment, and its author, are in doubt for every ingress and egress. So a liar draws no traffic onto itself by declaring one. A suspect that is `lossy`, or inside such a segment, stays in doubt for that egress until a day later, or its pardon.
+
+## Details from the manual
+
+The manual has these passages in shorter form, or not at all. They are as they stood for 0.4.0.
+
+**From `policy.md`, "Suspected queues":**
+
+A router that reports overflow becomes a suspect on either of two grounds:
+
+- It drops out of order: three times it drops a packet that is not drop-eligible, while eligible ones on both sides arrive.
+- It keeps dropping protected packets that take under a tenth of its link, and its load does not explain that. If it drops the packets beside those too and the egress has no victim of an attack, the traffic only leaves it for a way that has room.
+
+A convicted ingress suspects no queue. A correct queue can look so too. While the detour loses packets, the ingress therefore sends test copies along the old route. The router is cleared when it has dropped none for 4 s and 640 have arrived, or none for 20 s. Those figures double each time that it is suspected again. The ingress stops copying a customer other than the victim once that customer's own copies meet those figures.

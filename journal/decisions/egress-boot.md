@@ -53,7 +53,7 @@ On real routers, an egress with 12 links and one with 28 were killed for 1 s und
 
 ## Corner cases
 
-Details that [the manual](../../docs/protocol.md#reports) leaves out, as they stood at `010bce74`.
+Details that [the manual](../../docs/reference/protocol.md#reports) leaves out, as they stood at `010bce74`.
 
 - **An ingress learns the boot id** from the egress's advertisement, or sooner from a report. A packet that does not open, of a run of which none has,
   draws a report that names it as forged and carries the boot id; one ingress gets at most one in 50 ms. The ingress heeds that only for a run that it has open.

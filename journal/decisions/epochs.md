@@ -3,7 +3,7 @@
 *Slots have since replaced the registers, and the exception for late verdicts is narrower: see [ledger.md](ledger.md).*
 
 **Problem.** Correct routers in one partition must seal the same excluded set, while an attacker chooses who gets each
-record, when, and in what order. The argument for the rule in [protocol.md](../../docs/protocol.md) is two lines long and
+record, when, and in what order. The argument for the rule in [protocol.md](../../docs/reference/protocol.md) is two lines long and
 treats the ledger as a set that only grows. Ours does not: `clean` outranks `lossy`, and a pardon voids accusations. So
 [model/epochs.pml](../../model/epochs.pml) checks the rule with Spin before the ledger relies on it.
 
@@ -62,7 +62,7 @@ letting a liar freeze a correct router's verdicts: a signed epoch can always be 
 
 ## Corner cases
 
-Details that [the manual](../../docs/protocol.md#epochs) leaves out, as they stood at `010bce74`.
+Details that [the manual](../../docs/reference/protocol.md#epochs) leaves out, as they stood at `010bce74`.
 
 Routers complain once more than a fifth of the epochs are being skipped, and within 60`f` s a source has spoilt more than one late record can. It is forgiven one more for each discredited source that it complains of, since such a complaint may be dated back. The first 2`f` + 1 by id begin, and twice as many join in every 2 s. Agreement does not depend on who complains, or when.
 

@@ -35,3 +35,16 @@ Both are kept. The second costs the mesh some of what the first gains, as flows 
 - A victim gets less than its third where modest ingresses together need more than two thirds of the link.
 - With no claim on a link, chance still decides who loses in a short queue: 2.4% for an ingress at five sixths of its part. The second rule could hold there too, but was not measured so.
 - [A customer beside its own ingress's surge](../bugs/fixed/two-surges.md) gains nothing, as both rules are between ingresses.
+
+## Details from the manual
+
+The manual has these passages in shorter form, or not at all. They are as they stood for 0.4.0.
+
+**From `policy.md`, "Queues":**
+
+**Sharing.** Each ingress has three sub-queues: for ordinary packets, for [victims](../../docs/reference/policy.md#victims) of congestion, and for victims of an attack. An ingress that is a neighbour gets a separate share for what it sends directly, since no impostor can add to that.
+
+- Within an ingress's share, a sub-queue of victims weighs four times the ordinary one. Victims of congestion that offer over twice as much as that one weigh only the same. In the ordinary one, expedited packets go first and are dropped last.
+- Victims also raise their ingress's share, to at most a third of the link. So an ingress that invents victims still leaves every other two thirds of its share.
+- Victims take nothing from an ingress that has lately asked for no more than an equal part of the link.
+- All ingresses' victims together weigh at most twice the other traffic. Victims of an attack are weighed likewise against all the rest, so victims of congestion cannot crowd them out.

@@ -14,7 +14,7 @@ The target was half of FRR's gap, with no false failure in ten minutes of load.
 | also send again what had no receipt | not built | A neighbour that was only slow delivers the first copy too, and no packet may arrive twice |
 | keep a backup ready for every route | not built | One search at the notice serves all egresses, and takes 0.16 ms at 640 routers |
 
-[The protocol](../../docs/protocol.md#fast-reroute) has the rules. The backup lies over steering's choice and is not part of it, so a false notice leaves no state there.
+[The protocol](../../docs/reference/protocol.md#fast-reroute) has the rules. The backup lies over steering's choice and is not part of it, so a false notice leaves no state there.
 
 ## Figures
 
@@ -85,7 +85,7 @@ Each neighbour of a returning router sends it all the records that it lacks. All
 
 ## Corner cases
 
-Details that [the manual](../../docs/policy.md#fast-reroute) leaves out, as they stood at `010bce74`.
+Details that [the manual](../../docs/reference/policy.md#fast-reroute) leaves out, as they stood at `010bce74`.
 
 Its *jitter* for a link is the largest of: 10 ms; how late the link's receipts have been; its own longest turn; and, after a loss, 10 ms for each datagram lost in a row and 10 more. All but the first halve in 10 s.
 
@@ -97,3 +97,34 @@ A router that only stalled forwards its packets later. So the backup begins with
 If the notice is taken back, the route gets repeats of the backup's last 100 ms. The ingress keeps its packets for 250 ms, and if it no longer has the stranded ones, the backup waits 250 ms.
 
 Copies, markers and probes keep their routes. A notice is no excuse in a trace or an account, and a link that fails after one still counts as failing under the route's packets.
+
+## Details from the manual
+
+The manual has these passages in shorter form, or not at all. They are as they stood for 0.4.0.
+
+**From `failover.md`, "When it is slower":**
+
+| if | then |
+|---|---|
+| the link's ACKs have lately been over 10 ms late, or the router's own event loop has taken that long, as with `batch_ms` or a shortage of CPU | it waits three times that long, in place of 30 ms. The figure halves every 10 s. A single stall counts for only 2 s |
+| routers [stall all around](../../docs/reference/policy.md#stalls-all-around) for longer than the dead time | the link is `down` after up to twelve dead times, and that may be flooded 10 s later. Backups are used until then |
+| the wire has lately lost datagrams | it waits 30 ms longer for each that was lost in a row |
+| the backup adds a link of less capacity than the silent one | it is taken 250 ms later, so with the default dead time the link is down first |
+
+| if | then |
+|---|---|
+| the ingress no longer has the stranded packets: they are older than four dead times and 250 ms, or more than `reroute_buffer_mib` has entered there since | likewise, as the backup could reorder flows |
+
+A backup is not checked for room, so it may overflow for a second. Its resends come at once, and are about 70 ms of the route's traffic, or 20 ms more than its one-way delay. If further routers may have died too, up to that delay is added.
+
+**From `failover.md`, "What a liar can do":**
+
+Any router on a route can make up a notice. That moves only this route's packets, to a way that is no riskier, for three seconds and then 1% of the time.
+Meanwhile the ingress's other backups avoid the router that it named, if they can. A notice excuses no loss. [The protocol](../../docs/reference/protocol.md#fast-reroute) and [policy](../../docs/reference/policy.md#fast-reroute) have the rules.
+
+**From `policy.md`, "Fast reroute":**
+
+- The ingress sends that route's packets on a backup for four dead times, or until the notice is withdrawn. Test copies and route probes keep their routes.
+- The backup is the shortest route that avoids the silent links and, if it can, the routers behind them, and each site that has two of those. It must cross no more verdicts, drains or suspects.
+- The ingress keeps its packets for four dead times and 250 ms, or only 250 ms in an overload, to resend what was stranded. If it no longer has those, or the backup adds a link of less capacity, it first waits 250 ms.
+- Any router on a route can make a notice up. So on one route the ingress heeds a burst of three notices, and then one every 400 dead times. [Amid long stalls](../../docs/reference/policy.md#stalls-all-around) it also heeds any silence that has lasted four dead times.

@@ -130,3 +130,22 @@ The three seeds then give 2, 0 and 0, and seed 101 delivers 53% or more in those
 `FluidMesh` has a new field, `lags`, which no older test sets.
 
 **A second reader** agrees: it is false unless set, which is how the older tests ran.
+
+## Details from the manual
+
+The manual has these passages in shorter form, or not at all. They are as they stood for 0.4.0.
+
+**From `policy.md`, "Congested links":**
+
+New routes cost segments and summaries, so:
+
+- A bucket whose probe finds another route overloaded by 5% waits before its next probe, twice as long each time and longer if it is small, up to a minute. A large single flow does not wait, nor does traffic with a suspect.
+- A large flow is also split if it loses a tenth at a suspected queue, or 2.5% once traffic to its egress has been attacked. In the latter case its parts move on among equally overloaded routes, since each has a share for victims.
+- A large flow that loses a quarter probes for another route four times as soon if the load notes explain the loss. If they do not, it is split only once the loss has lasted.
+- If a split flow would overfill a link by a third, the link is priced by that load. Its load note shows only what earlier bottlenecks let through, so the flow would otherwise leave them one at a time.
+- A flow that has become whole and then loses over 2.5% is split again, and waits twice as long.
+- For 10 s after it [lags or sees a shortage](../../docs/reference/policy.md#overload), an ingress moves nothing for a loss of under a quarter on links that are not overloaded, except away from a suspect.
+
+**Starving.** A bucket that has lost 40% for some seconds, and finds no better clean route, may cross suspects and what is `lossy` or `unstable`. It waits 12 s after a suspect's last harm, and after further harm 48 s, 192 s and 10 minutes.
+If an `unstable` link then fails under it, both ends are suspects.
+Without an [acquittal](../../docs/reference/policy.md#coming-back) it never crosses a suspect near which test copies were harmed in the last 12 s, one that is itself `lossy` or `unstable`, or the inside of a segment that its own ingress has called `lossy`.

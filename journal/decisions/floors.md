@@ -9,7 +9,7 @@ one customer on one route, but:
 - A flow that was larger than its grant was split between two queues. Real TCP sent 30% of its segments again, and got 0.79 of the kernel's rate on a full link.
 - Requests and grants starved data on thin links, and needed two timers at each hop so that a faulty ingress could frame nobody.
 
-[A floor](../../docs/protocol.md#guaranteed-rates) is the same promise with no messages: it follows from the certificates.
+[A floor](../../docs/reference/protocol.md#guaranteed-rates) is the same promise with no messages: it follows from the certificates.
 
 ## Side by side
 

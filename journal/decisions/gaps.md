@@ -61,7 +61,7 @@ verdicts from another fault set them off everywhere, and copies came to 54 to 98
 
 ## Corner cases
 
-Details that [the manual](../../docs/policy.md#delay) leaves out, as they stood at `010bce74`.
+Details that [the manual](../../docs/reference/policy.md#delay) leaves out, as they stood at `010bce74`.
 
 A marker is numbered, traced and counted in summaries like any packet. A run with fewer than 32 packets waiting is owed no report, as summaries cover it. Twice a second the ingress sends a marker
 on the one such run that has most packets waiting, and a new run of protected packets gets one after a second. A packet counts as arrived only when a report says so.
@@ -77,3 +77,15 @@ traffic, and gives no verdict.
 
 A forgery is reported at once, by its number, even if the run has not reached that. The ingress then counts its packet as altered, or as invented if the real one comes after all. One whose number is none of a pending packet's is a `stray`.
 The ingress charges that to a customer only if the run has had no other. Else it copies all customers' packets, each at its own length.
+
+## Details from the manual
+
+The manual has these passages in shorter form, or not at all. They are as they stood for 0.4.0.
+
+**From `policy.md`, "Settling packets":**
+
+- It believes a loss note if the next router confirms that the link carried half its capacity in the 80 ms after each such packet.
+- When a report is 0.5 s overdue, it sends a route probe and traces a packet. If the probe draws no report in 1.5 s, the packets count as missing.
+- A run with under 32 packets waiting is owed no report. Twice a second the ingress probes the one with the most.
+- It begins up to eight traces a second, and four on one route. Routes with *lone* losses, whose neighbours in the run arrived, go first: a dropper causes many of those, and a stall hardly any.
+- If traces keep finding that packets did reach an egress, the pause between them doubles, from 0.25 s to 4 s. So a lying egress cannot keep the mesh busy.

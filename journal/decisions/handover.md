@@ -41,3 +41,17 @@ The egress then makes one more lookup for each packet, until it has forgotten th
 | `TheRecentPackets` | asked for the last 100 ms | takes the last 100 packets, which are the same |
 
 A second reader found both as strict as before, and so the edits to the tests of silence and overload.
+
+## Details from the manual
+
+The manual has these passages in shorter form, or not at all. They are as they stood for 0.4.0.
+
+**From `failover.md`, "What happens":**
+
+A link whose round trip is over 10 ms takes that much longer to be silent. What was sent into the silence is not lost, since it is resent.
+
+If the neighbour was only slow, the router takes its notices back, and the traffic returns at once. The egress delivers whichever comes first, the original or the resend, so each arrives once.
+A silence is not logged, flooded or penalised, and gives no verdict. `tally show routes` does not list backups.
+
+A flow stays in order if its change of way begins with resends of what may still be under way. On wide links with room, that holds for the return of a link, a drain and a new link too. Of several equal routes, only the flows of the failed one move.
+Nothing is resent on a link that is full, beyond what its queue holds, or at a move for load or blame. For ten minutes after a drain, resends also need [room on both ways](../bugs/open/busy-ways-reorder.md), and links of 20 Mbit/s or more. An ingress that is [short of CPU](../../docs/reference/policy.md#overload) resends only for a backup.

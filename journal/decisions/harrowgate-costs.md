@@ -126,4 +126,4 @@ Seed 2647 for 50 s on family 25, in turn, all runs. Ours is b0330eb9, whose lab 
 | ours, beside it | 30.7; 30.4; 31.0 | 30.5; 29.8; 30.8 | 2,813; 2,890; 2,629 | 3,232; 3,105; 2,965 | 14,644; 14,075; 15,633 | 0.5; 0.3; 0.4 | 1.1; 1.2; 1.7 | 3.6; 2.8; 3.0 | 24; 26; 19 | 0.56; 0.55; 0.56 |
 
 So on that host ours bypasses and excludes sooner than the first version, but carries less: a packet and hop costs 1.13 times as much at rest, and 1.19 at the end. In the first of these runs the host took about two cores.
-Why one attacker was not named by the end of one run was not traced. `bench/crowded`, with seed 28816, is in [the results](../../docs/results.md#harrowgate).
+Why one attacker was not named by the end of one run was not traced. `bench/crowded`, with seed 28816, is in [the results](../../docs/reference/results.md#harrowgate).

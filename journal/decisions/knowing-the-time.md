@@ -3,7 +3,7 @@
 **The problem.** The [clock vote](clocks.md) counted only routers. Testers moved whole meshes of synchronised hosts with [one wrong clock](../bugs/fixed/one-clock-moves-the-mesh.md), or [a core that rebooted](../bugs/fixed/rebooted-core-moves-the-mesh.md).
 The only way back was to slew, at 5 ms a second.
 
-**Chosen.** Each advertisement says what its author's time rests on. The vote counts the routers that know the time before it counts heads. A mesh that most synchronised hosts contradict steps to their time at one moment. [The rules](../../docs/policy.md#clocks) are in the manual.
+**Chosen.** Each advertisement says what its author's time rests on. The vote counts the routers that know the time before it counts heads. A mesh that most synchronised hosts contradict steps to their time at one moment. [The rules](../../docs/reference/policy.md#clocks) are in the manual.
 
 These were weighed, and not chosen:
 
@@ -22,3 +22,39 @@ A step of the mesh closes every link once, and so loses traffic for a moment. A 
 A time server that is wrong at most hosts now moves the mesh within 30 s, where it took 200 s for each second: no input tells it from a server that has just been put right.
 
 **Since then** the step closes no link and loses nothing: see [packet time](packet-time.md).
+
+## Details from the manual
+
+The manual has these passages in shorter form, or not at all. They are as they stood for 0.4.0.
+
+**From `recovery.md`, "A host without a synchronised clock":**
+
+- Check the mesh's time with `tally resume --dry-run`, and run `tally resume` on that router. That holds until the host reboots or the router steps its clock. After 25 s, when its first seals are on its disk, it outlasts a restart of `tallyd`.
+
+**From `policy.md`, "Clocks":**
+
+A router takes its time from the host's clock at boot. If that is not synchronised, and shows epochs that the router has long spent, it adds whole minutes to get past them.
+
+**Slewing,** by 5 ms a second. The first of these that applies decides the direction:
+
+1. Toward a neighbour that is over 0.4 s off. In the first 15 s after a boot, it slews every 120 ms while the difference keeps the link down.
+2. Toward the host's clock, if that is synchronised and over 0.2 s off. If it is over 2 s off, only while a neighbour is further that way.
+3. Toward the median of the neighbours, if that is over 30 ms off, and all of them or more than `f` are on that side.
+
+The first two never leave another neighbour more than 0.2 s behind.
+
+**Stepping.** Clocks that are far apart [keep their links down](../../docs/reference/protocol.md#clocks), which partitions the mesh. A router steps:
+
+- to the time of a partition in which more routers *know* the time, if more than `f` outside its own do. A router knows it if its host's synchronised clock has been within 2 s of it, or it has sealed by it for 3 s. Synchronised routers that one partition separates count together, if more than `f` of them advertise the same difference from it;
+- to the time of even one router that knows it, if none in its own partition does, and most there show a time over 20 s before their own first seals;
+- where that decides nothing, to the time of a larger partition. Of equal ones, that with more routers that know wins, and then the later;
+- to the time of most of its neighbours, if they are more than `f` or none is left on its side;
+- to the time of another partition, if that would be the larger one without the excluded links and the neighbours caught lying about time. This frees a router that a liar has lured away. To leave the time of its synchronised host, or the shift of most routers, it takes more than `f` neighbours;
+- back toward the host's clock, if at most `f` neighbours hold it away and as many show that time.
+
+Each step doubles the wait before that router's next.
+
+**Returning to the hosts' time.** A router whose host is synchronised and over 2 s off raises an alarm, and advertises by how much. Every 20 s, all count the largest group of those in their partition that agree within 2 s.
+If they are more than `f` (or the whole mesh), and more than the synchronised hosts that agree, every router steps at the same moment, by the group's median in whole seconds. That takes 10 to 30 s.
+If steps follow each other, routers rest before they advertise again: for 20 s after the second, then 60 s, 140 s and so on, until 10 minutes more pass without one. The alarm says how much of that is left.
+It leaves [packet time](../../docs/reference/protocol.md#clocks) alone, so no link goes down and no packet is lost. Orders and probations keep their time left.

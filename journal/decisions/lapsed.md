@@ -44,7 +44,7 @@ Old files verify as they did, but for that one case. There they were valid or in
 
 ## The wait
 
-A router that is not whole holds back new findings until enough neighbours have sent their ledgers, or others vouch for the finding: [the manual](../../docs/policy.md#other-waits) has the rule.
+A router that is not whole holds back new findings until enough neighbours have sent their ledgers, or others vouch for the finding: [the manual](../../docs/reference/policy.md#other-waits) has the rule.
 Waiting for neighbours alone would keep every conviction from a router with two links, of which one is down for good. With vouchers it convicts within 2 s (`ConvictsWithinSeconds…`).
 
 - A waiting router would also have held the finding back from the routers beyond it, which would then seal without it. So it stores and passes on the accusations, from which they draw it themselves.
@@ -89,3 +89,19 @@ A router with an empty disk and too few vouchers waited, through a `kill -9` too
 By reading, and not run: the note of the wait is queued just after the write that gives a store its history, and so can be one commit behind the mark. A process that is killed between those two commits starts as whole, and does not wait.
 
 A later edit, read by another reader: `alerts_test.yaml` gained a router that exports `tallymesh_lapsed` as 0. No expectation changed, and the case is stricter, as the alert must now stay silent for that series and leave it out of its count.
+
+## Details from the manual
+
+The manual has these passages in shorter form, or not at all. They are as they stood for 0.4.0.
+
+**From `pardons.md`, "Other routers' convictions":**
+
+In the second row, a convict links others but is not counted. If you ask `f` routers or fewer, routers that only the operator's folder knows count too.
+The folder's certificates will do for the pardoned router and those behind it, if they fit the routers' map.
+
+A router may poll a large mesh three times in a row, and then once in as many seconds as half the mesh has routers. The tool waits for that, and says so; another router need not wait.
+
+**From `pardons.md`, "A conviction has lapsed":**
+
+The first two commands revoke no key. Add `:GENERATION` to `--uphold` if the router has had several; `explain` gives the figure. With the operator's key offline, sign with
+`tally keygen --uphold NAME` or `--lift NAME`, and hand that over with `tally pardon --file`. Beside `--file`, `--lift` signs nothing, so that conviction lapses.

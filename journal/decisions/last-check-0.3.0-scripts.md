@@ -68,7 +68,7 @@ Eight routers of a01601c2 ran in network namespaces. Before the upgrade the mesh
 - a drain with `--keep`, and the drain of a link;
 - counts of two customers, with losses.
 
-The tester followed [the guide](../../docs/upgrading.md) and the changelog: the new programs, `tallyd --check`, a restart of all routers, and `tally keygen`, which changed no file.
+The tester followed [the guide](../../docs/operate/maintenance.md#upgrading) and the changelog: the new programs, `tallyd --check`, a restart of all routers, and `tally keygen`, which changed no file.
 New traffic and a second restart came next. After each step, every router's verdicts, orders and drains, and each customer's packets sent and lost, were compared with those before.
 
 | run | the restart | besides | all links up after | differences | the conviction's date moved by |

@@ -40,6 +40,6 @@ The plans that gain use the whole ration, so little can be added to them. With r
 | **the same, if an end says that it stalled** | Kept |
 
 A dropper in the segment cannot sign for an end, so it needs a correct host to stall for 250 ms. Only the intervals of the stall are written off, and the others are asked about again. It takes the rest of the ration, and only where a verdict would otherwise follow.
-A dropper that sees such a stall can still replace the rest of those intervals' packets, once in 6 to 10 minutes. One that can cause stalls [has more already](../../docs/limits.md#every-credit-and-excuse). That attack was not played.
+A dropper that sees such a stall can still replace the rest of those intervals' packets, once in 6 to 10 minutes. One that can cause stalls [has more already](../../docs/reference/limits.md#every-credit-and-excuse). That attack was not played.
 
 **A wrong guess.** Only the stall's own intervals were named at first. After a rollback of 70 s the resumed router still asked about earlier ones, which the other end had settled and forgotten. A long stall now names those too.

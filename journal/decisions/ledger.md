@@ -17,7 +17,7 @@ The design says that a slot takes one version for each half minute. That cannot 
 | **the latest epoch wins, then the hash; each router relays one author at 32 in 30 s** | Chosen. The half minute is the author's discipline, which keeps a correct one inside that rate. There is no antedating, since the epoch is the version |
 
 These were weighed on paper; only the last was built. Its weak point is that a router which holds records back differs from
-those beyond it. [The protocol](../../docs/protocol.md#flooding) says when that can show.
+those beyond it. [The protocol](../../docs/reference/protocol.md#flooding) says when that can show.
 
 ## What the flood cost, step by step
 
@@ -94,7 +94,7 @@ accomplice among few neighbours stops all sealing.
 
 ## Corner cases
 
-Details that [the manual](../../docs/protocol.md#verdicts) leaves out, as they stood at `010bce74`.
+Details that [the manual](../../docs/reference/protocol.md#verdicts) leaves out, as they stood at `010bce74`.
 
 A router that is starting may lack pardons, so new findings wait on its disk until it has caught up, through restarts too. Those that turn out to be void are dropped.
 While one waits, a router that has heard at most `f` neighbours gives the others Δ to answer.
@@ -126,3 +126,11 @@ its first 2`f` + 1 neighbours, by id, complain of it. That is judged as the reco
 
 They call them `lossy` too if it has signed a version of a slot within 30 s of two others, in any branches and by their epochs, which no delay can bring about. For a minute each neighbour then puts off the declarations that this author
 hands in itself, and then asks for them again. It takes them from any other router. An author that keeps to the rate can fill all its slots.
+
+## Details from the manual
+
+The manual has these passages in shorter form, or not at all. They are as they stood for 0.4.0.
+
+**From `recovery.md`, "A lost or damaged disk":**
+
+It works out its suspects and its wires again, and begins its probations anew.

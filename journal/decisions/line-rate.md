@@ -1,6 +1,6 @@
 # One router's speed: the targets, the attempts and the roofline
 
-Seven of the twelve rows of `scripts/bench line-rate` miss. [The results](../../docs/results.md#one-routers-speed) have the latest figures, and [threads](threads.md) has the design.
+Seven of the twelve rows of `scripts/bench line-rate` miss. [The results](../../docs/reference/results.md#one-routers-speed) have the latest figures, and [threads](threads.md) has the design.
 
 ## On a quiet machine
 

@@ -84,3 +84,25 @@ Harrowgate sends no probe. What its links' figures cost was not timed.
 - Rounds are pushed out by age alone, so a case must be exported within about ten days. The folder of a removed neighbour stays.
 - At one router, `tally trace` lacks the figures of distant links. A signed query along the path could fetch them.
 - Nobody but its author has tried to break it.
+
+## Details from the manual
+
+The manual has these passages in shorter form, or not at all. They are as they stood for 0.4.0.
+
+**From `paths.md`, "A flow's path, and how links fare":**
+
+| exit status | means |
+|---|---|
+| 1 | the ingress has no route for the flow |
+| 3 | the ingress, or a router on the path, was not heard. So on a router itself you get the path of the flows that enter there, and only some figures. [A NOC](../../docs/operate/monitoring.md#a-noc-without-ssh) gets all |
+
+**From `probes.md`, "The alarm":**
+
+| it says | which means |
+|---|---|
+| At A: … At B: … | It takes both to explain the loss. They may be two links of one box |
+| At A or B | Either would do: the same probes cross both, or too few have been lost to tell |
+| probes of 1472 bytes or more; with DSCP 26 | Only those are lost |
+| silent hop 2 | The second box does not answer with ICMP |
+| either end's own wire | The fault may lie before the first hop, or after the last |
+| No hop stands out | All paths lose alike, or are not traced yet. Where boxes answer once a second, that takes about a minute |

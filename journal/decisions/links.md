@@ -31,7 +31,7 @@ or so accusations of `harrowgate.yaml` would alone have spent the whole run's bu
 
 ## Corner cases
 
-Details that [the manual](../../docs/policy.md#link-failure) leaves out, as they stood at `010bce74`.
+Details that [the manual](../../docs/reference/policy.md#link-failure) leaves out, as they stood at `010bce74`.
 
 If the round trip has grown beyond the session's shortest, the last try may still be in a queue. So a sender waits at least that
 difference before it sends a datagram again.
@@ -43,3 +43,19 @@ times the setting. A probe is no answer, so a link that is cut one way fails wit
 0.6 s, as a choked wire still lets probes through. A link comes up only when both ends have exchanged ledgers, their clocks agree, and a hold-down
 has passed. The hold-down grows with each failure, from 0.2 s to 6 s, but ends after 1 s if no other way that is free of blame joins the two.
 After a failure for giving datagrams up, it also lasts until the largest of those would cross, or the largest that the link now sends if that is smaller: a probe without content is padded to that size, and so is its answer. If such a link came up as the only way, it is closed and held again once there is another.
+
+## Details from the manual
+
+The manual has these passages in shorter form, or not at all. They are as they stood for 0.4.0.
+
+**From `policy.md`, "Link failure":**
+
+- traffic and probes go unanswered for the dead time. If the round trip is over 120 ms and an ACK is overdue, only a new ACK or the replies to probes count as an answer;
+- it is idle, and no hello has come for 0.9 s;
+- its sender keeps giving datagrams up for over 0.6 s, since a *choked* wire loses data but still lets small probes through; or
+- packets have become [too late to count](../../docs/reference/protocol.md#counting) in it while the router paused, or the wire was briefly cut. This does not apply under [overload](../../docs/reference/policy.md#overload).
+
+A hold-down follows, which grows with each failure from 0.2 s to 6 s. It ends after 1 s if the link is the only unblamed way between its ends. After a choked wire, or if receipts stopped, it also lasts until a probe of the lost size crosses. Until then control messages go in datagrams no larger than a greeting, so that verdicts still pass, and a link that is up only as the only way is advertised as drained.
+
+If a [size probe](../../docs/reference/protocol.md#size-probes) goes unanswered for a second, or a datagram is given up, `tallyd` sends datagrams of at most 1,232 bytes until a full-sized probe is answered on every circuit in use.
+If a link needs repairs after datagrams have left in batches (UDP GSO), `tallyd` sends two probes as a batch and two singly, about once a second. If only the single ones are answered, batches stop until one is answered. After twelve such trials in a row it raises an alarm, and twelve good ones are needed.

@@ -75,3 +75,29 @@ The plays `tenants`, `firewall` and `failover` hold.
 A refusal at the start would not cover that either. And a router that cuts its customers off still draws their traffic, with an alarm, where one that refused would let it fail over.
 The guard also had two bugs: [multipath-wire-is-unguarded](../bugs/fixed/multipath-wire-is-unguarded.md) and [late-wire-shuts-the-uplink](../bugs/fixed/late-wire-shuts-the-uplink.md).
 A link that leaves from an address which the host already has, as on `lo`, cannot be told from one behind a gateway before its wire first has an address. It needs `underlay_devices`.
+
+## Details from the manual
+
+The manual has these passages in shorter form, or not at all. They are as they stood for 0.4.0.
+
+**From `hosts.md`, "The host's own firewall":**
+
+The kernel locks those, so a flush passes over them, and they go when `tallyd` exits. Loading the file leaves no copy of them.
+A file that was saved beside 0.2.0 brings back `tallymesh_tally0` and `next_hops_tally0`, which `tallyd` removes within about a second.
+
+Their names end in a space, which is what lets that file load. So `nft list table` cannot name them, and a ruleset that is saved as JSON (`nft -j`) loads only without them.
+
+**From `edge.md`, "What an egress refuses":**
+
+But a forged source could draw answers onto a wire. So if this host reaches a source by an underlay device, neither customers' packets nor ICMP errors may go to it that way for two minutes. Beyond 65,536 such sources, that goes for each new one's whole /16.
+
+A program that answers through the mesh only by a rule on its own port, its socket's mark or its user hears a new source after about a second. A mark that the firewall sets does not count for that.
+An answer passes if the host has sent that flow into the mesh in the last minute, by whatever rule, and then until the flow has been idle for three hours or leaves another way. There is room for 262,144 such flows.
+A reload keeps them. After a restart, a connected socket is heard again within a second or so, unless the host's firewall marks or translates its packets.
+
+A router that is down, or is given a new key, keeps its addresses. One that is removed or retired, or whose certificate is disowned, does not.
+
+Only the kernel knows whom a packet is for, since NAT or a transparent proxy may turn a customer's address into the host's own, or the reverse. So a packet that passes though its source is certified to another router than its ingress shows twice on `tally0`.
+The first copy has a TTL of 0, and only tells the firewall to keep the second from the host itself. In the `prerouting` hook the second has `meta priority 7475:7475`, which your own rules must not change.
+A fragment with such a source keeps its whole datagram from the host, and any with the same number for a minute.
+A proxy that takes packets by a policy rule hears only from sources that the host routes into the mesh, ICMP errors too, and no UDP for the router's port.

@@ -28,7 +28,7 @@ So an ingress that the liar had left alone found its report overdue, took itself
 
 ## One rule
 
-A route of over 16 routers has an *extra time*, and each wait for something to cross it adds a multiple of that: [the protocol](../../docs/protocol.md#long-routes) has the table.
+A route of over 16 routers has an *extra time*, and each wait for something to cross it adds a multiple of that: [the protocol](../../docs/reference/protocol.md#long-routes) has the table.
 
 | where the time could come from | |
 |---|---|
@@ -129,7 +129,7 @@ An author still has 16 slots for complaints. More than 16 sources of late record
 
 ## Corner cases
 
-Details that [the manual](../../docs/protocol.md#long-routes) leaves out, as they stood at `010bce74`.
+Details that [the manual](../../docs/reference/protocol.md#long-routes) leaves out, as they stood at `010bce74`.
 
 | what | on a route of over 16 routers |
 |---|---|

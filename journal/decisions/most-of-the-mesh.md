@@ -8,7 +8,7 @@
 
 ## The rule
 
-An answer is complete if over (n + f) / 2 routers were heard, or signed and hold the same. That decides the exit status only. [The manual](../../docs/answers.md#who-holds-an-answer) has the cases.
+An answer is complete if over (n + f) / 2 routers were heard, or signed and hold the same. That decides the exit status only. [The manual](../../docs/operate/incident.md#who-holds-an-answer) has the cases.
 
 ## The options for a large mesh
 
@@ -59,3 +59,31 @@ With 3,200 routers and 4,000 verdicts, `bench/explain.py` went from about 1.5 s 
 - In a mesh of up to f + 2 routers, one that is off gives status 3. So does the larger side of a cut, unless it is a quorum: 5 of 9 with f = 2 are not.
 - Liars can force status 3 where they are the only way out, or in a mesh of 3f routers or fewer.
 - A pardon exits with 3 while any router is off or catching up, after 3.5 s. A rotation has one more step.
+
+## Details from the manual
+
+The manual has these passages in shorter form, or not at all. They are as they stood for 0.4.0.
+
+**From `answers.md`, "Who holds an answer":**
+
+| if | the tool says | in JSON | exit status |
+|---|---|---|---|
+| fewer than a quorum answer or sign, or at most f sign | "may be behind", beside the same content | `may_be_behind` | 3 |
+| too many hold more verdicts or down links than are shown, or other orders, or lack one that is shown as fact | the same | `may_be_behind` | 3 |
+| you name at most f routers, and they call a link down that the mesh does not | the same, and `unproven` | `may_be_behind` | 3 |
+| more than f hold a conviction that is not shown | "may be behind", and the convict | `may_be_behind`, `missed_convictions` | 3 |
+
+A convict's signature does not count, nor does that of a revoked key. In a mesh of up to f + 2 routers the quorum is all of them:
+with four routers and f = 2, every answer may be behind while one is off. Routers pass for a mesh of f or fewer only if their certificates, and those in the operator's folder, name no other router, and give a size of less than twice their number.
+`agree` exits with 1 unless every router of the mesh but the convicts was asked and has answered. It takes one that may be behind for one that did not. If all that you ask may be behind, it exits with 3.
+
+Each try waits until no signature has come for 1 s plus the longest round trip on the map. One that takes over 5 s does not count. Before it calls anything unproven the tool tries again, through up to f + 1 of the routers that you name: for 1 s, or 3 s if the verdict is new.
+`watch` asks when a verdict is news, and warns when its routers fall behind. It prints `missed` if a router has logged over 2,048 events since it was last read. The page asks when something changes, and every 30 s.
+One answer can have some 3,000 links signed for, or tens of thousands of verdicts that the signers hold alike. The rest are `unproven`.
+
+Beyond the 2f + 1 nearest, routers are asked about 1 KiB of the answer, proven blame first, which is some 40 verdicts or links. Of the rest they sign only their counts.
+So in a longer answer, f liars and one correct router that they keep in the dark can pass off a verdict other than a conviction that has ended.
+Where all questions must cross one chain of four routers, 240 leave at once and 48 a second after that, for up to 30 s. A NOC hears a quorum itself, and has only 2f + 1 sign.
+
+With 3,200 routers, f = 20 and 4,000 verdicts, `tally explain` at one router takes about 3.5 s on four cores (`bench/explain.py`, which makes up that router's answers).
+It tells the 100 gravest verdicts in full. Name a router, or use `--json`, for the rest.

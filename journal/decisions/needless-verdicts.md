@@ -45,9 +45,29 @@ A router behind that link which then restarted with an empty disk fetched the le
 
 ## Corner cases
 
-Details that [the manual](../../docs/policy.md#declaring) leaves out, as they stood at `010bce74`.
+Details that [the manual](../../docs/reference/policy.md#declaring) leaves out, as they stood at `010bce74`.
 
 **Hold-off.** One silent hub spoils hundreds of segments at once, and a few dozen declarations are enough to name it. So a verdict on a segment of three or more routers
 first waits a random time. If the segment's busiest router has `d` links, one verdict in `d`²/16 does not wait, and that share doubles every 0.4 s. It is never less than one in 64, so the longest wait is 2.4 s.
 The wait stands still while a router, link or shorter segment in it has a verdict as grave, on anyone's word. That word may be a liar's, so the verdict is kept for its whole probation,
 and its wait goes on as soon as the other is lifted. Verdicts that find no free slot are kept likewise, and the one that has waited longest gets the next. One that the ledger refuses for another reason is tried again after 3 s.
+
+## Details from the manual
+
+The manual has these passages in shorter form, or not at all. They are as they stood for 0.4.0.
+
+**From `policy.md`, "Declaring":**
+
+- **Hold-off.** One silent hub spoils hundreds of segments, and a few dozen declarations are enough. So a verdict on a segment waits a random time of up to 2.4 s, longer on average the more links its routers have.
+  It also waits while a part of the segment has a verdict as grave.
+- **Full slots.** Verdicts on links take their own links' slots once half of the 32 common ones are in use. When all 32 are, the author merges verdicts that share a router into one with `*`, or takes the slot of the segment's first link. Others wait for a slot.
+- **Withheld verdicts.** A dropper could keep its verdict from the routers behind it. So a summary says whether its signer has a `lossy` verdict on the segment. If the other end has no such verdict 6 s later, it declares its own.
+
+**Scheduling summaries:**
+
+A segment with under 2,000 packets saves up four intervals for one summary. It does not after a debit, an objection or unusual overflow, or while one of its routers is in an accusation.
+Unless this router lags, it does not either for a minute after the pardon of an inner router, or for 20 s after a trace along the segment went unanswered.
+In a mesh of 256 routers or more, a lot by the segment's ids chooses one interval in four at which such a segment opens, and delays the opening of any other by 1 to 3.5 s, unless one of those things holds.
+An interval is kept for a minute in which the links are up, or 10 minutes in all.
+
+A router relays 400 openings a second from the neighbour that signed them, and four times as many for each further hop, or for answers. For one segment and direction it relays 8 openings and 8 answers in 5 s. On a link, segments take turns.

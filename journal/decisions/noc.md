@@ -50,3 +50,45 @@ named alert is about to fire. The dashboard's queries run against a real Prometh
 ## Edited tests
 
 None. `alerts_test.yaml`, `test_page.py` and `test_prometheus.py` have new cases.
+
+## Details from the manual
+
+The manual has these passages in shorter form, or not at all. They are as they stood for 0.4.0.
+
+**From `noc.md`, "A NOC without ssh":**
+
+For a router whose `address` is IPv6, `keygen` writes `[::]` in place of `0.0.0.0`, so it listens in both families.
+
+**From `noc.md`, "Alerts and the dashboard":**
+
+[Alerts](../../docs/operate/monitoring.md) on `accused`, `lossy` and `unstable` have the label `link`, as in `oslo:bergen`, for up to 64 of each. One without
+that label means that most routers hold such verdicts, but not the same ones for long.
+
+Import `/usr/share/tallymesh/dashboard.json` ([source](../../packaging/dashboard.json)) into Grafana. Its Prometheus must scrape the routers under the job
+`tallymesh`, and have loaded `alerts.yaml`. The `metrics` port is separate from `noc`, and has no authentication.
+
+**From `noc.md`, "Large meshes":**
+
+From 65 routers on, each router sends only those of its verdicts, and those parts of its map, that `tally` has not yet had from another.
+Events and evidence come from 2`f` + 1 of each group of routers that hold the same blame. So a verdict's times, and the page's moves and past link failures,
+are as those routers saw them. Its time left is shown only if one of its own routers answers. Every router is still asked what it holds, and whom it saw hurt.
+
+With 3,200 routers and 200 verdicts, `show` and `explain` take 10 to 17 s on two cores, and the page is new about every 10 s. With `--router`, `explain` takes
+under 2 s. That was measured against stand-ins for the routers, on loopback. Over 1,000 routers, `show routes` and `show segments` need `--router`.
+
+**From `noc.md`, "What the listener guarantees":**
+
+| | |
+|---|---|
+| The channel | TLS 1.3, by OpenSSL. Each end is known by its Ed25519 key, in an X.509 certificate whose other fields are ignored. Its subject and issuer are `CN=key` |
+| The router | It shows its own key, and sends its certificate to a client that it has admitted. `tally` takes only the router that it asked for, certified under `operator.pub`, with a key that no pardon has revoked. `tally watch` and `tally web` follow new pardons, and a new `operator.pub`, within seconds |
+| An unknown client | It sees that public key, which the router's links show too, and nothing else. The forwarding thread never hears of it |
+| A flood | 128 strangers' handshakes may be open, for 10 s each. In a second, 32 may fail from one address, and 256 in all. `tally` is counted apart from those, by [a pass](../../src/operator/tls.h) in its first message. Only one who has the NOC's public key, or reads its traffic, can show that pass too and crowd it out |
+| A slow or greedy client | Questions take a tenth of the forwarding thread's time at most, one at a time. An answer that is not read only holds memory, for two minutes |
+| A port that is taken | `tallyd --check` fails. A router starts all the same, with an alarm, and tries again at each reload. A reload that would move a working listener to such a port is refused |
+
+Other programs can speak [the same lines of JSON](../../src/operator/noc_client.h) as `tally`.
+
+**From `alerts.md`, "Alerts":**
+
+The label `link` names the link or segment. There is a [Grafana dashboard](../../docs/operate/monitoring.md#alerts) too. Its "Convicted" reads `unknown` while most routers are down or catching up, or only a few name a convict.

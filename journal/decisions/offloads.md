@@ -68,3 +68,17 @@ repeat waits as long as the queue seems to be, which halved the repairs and give
 A smaller MTU shows in two ways. If the kernel knows it, datagrams are fragmented, and `IP_MTU` says why. If something drops them in
 silence, hellos still pass and the link looks like a bad wire, so `tallyd` probes with its full size, and on failure searches for the limit. A link is called
 slow after five seconds in which it queues or needs repair below nine tenths of its capacity. All these only raise alarms.
+
+## Details from the manual
+
+The manual has these passages in shorter form, or not at all. They are as they stood for 0.4.0.
+
+**From `hosts.md`, "Offloads and checksums":**
+
+A router hands the kernel many datagrams as one (UDP GSO), and takes them so (GRO). Some kernels, cards and filters lose such batches.
+If a link needs repairs, the sender [tries a batch against single datagrams](../../docs/reference/policy.md#link-failure). If only those arrive, it sends singly on that link within about two round trips, and so that the neighbour's host cannot join them.
+That takes more CPU at both ends. After about 10 s it raises an alarm and the fault `offload`. Batches return by themselves about 20 s after a repair.
+The trial has two datagrams, so a host that loses only longer batches, or only some, looks like a bad wire. Try `offloads: false` there.
+
+A datagram with a bad UDP checksum counts against its wire, as a lost one does. `tally show drops` has it under `udp_receive_error`, with what IPsec or a cgroup's filter refuses.
+Before Linux 5.11, and in a burst on a socket that is [held small](../../docs/install/hosts.md#containers), it passes for `udp_receive_overflow`, and [excuses the wires](../../docs/reference/limits.md#every-credit-and-excuse) for two seconds.

@@ -42,3 +42,20 @@ A router that is catching up takes the record's epoch if that is earlier than it
 | threads | one fewer |
 | `spread` | leaves out the last router's write |
 | a wrong clock | its dates stay. Failures and moves on the page keep theirs too, so one that spans a step is drawn too long or not at all |
+
+## Details from the manual
+
+The manual has these passages in shorter form, or not at all. They are as they stood for 0.4.0.
+
+**From `incident.md`, "Dates":**
+
+A router dates a verdict once, by the mesh's time, and stores that with its record. No restart, upgrade or step of the clock moves it, so a date that a wrong clock gave stays wrong.
+If the clock went back while a verdict stood, its end can read earlier than its beginning, and `explain` says why (`clock_was_set_back` in JSON).
+
+| what | is told |
+|---|---|
+| `convicted` and `accused`, also once pardoned or replaced | for good: the 1,024 gravest and latest that have ended |
+| `lossy` and `unstable` | for a day after the end: the latest 256, and one spell of each |
+| `congested`; failures and moves on the page | until the router restarts, or has logged 2,048 later events. The timeline says how far back it goes |
+
+The log goes by the host's clock, and tells of a verdict after the write. `explain --run` has only the logs, so its dates are later by that write.

@@ -74,3 +74,22 @@ Trials a and b together are the review's scale of fit, behind and shared. The sy
 No decisive offence has that pair, so it now uses one that is `unstable` for 30 s. It checks only the probation's end.
 
 **A second reader** compared the edited tests of overload, penalty, hold-off, inquest and probation with the old ones. Only names and calls differ, and every figure and assertion stands. The planted bugs were read, not run.
+
+## Details from the manual
+
+The manual has these passages in shorter form, or not at all. They are as they stood for 0.4.0.
+
+**From `policy.md`, "Overload":**
+
+| the router | lagging | shared shortage | storm |
+|---|---|---|---|
+| counts no strike or failure | yes. But loss that the far end's summary shows still counts, unless the router has another symptom or [drops load](../../docs/reference/policy.md#dropping-load) | yes, and no debit either | |
+| begins fewer traces, lone losses first, and holds back test copies unless packets were forged, or a lie on their route is proven | yes | yes | |
+| moves only buckets that lose over 5%, and leaves no router for being `congested` | yes | | |
+| waits up to 0.5 s between path searches, except for blame | yes | | yes |
+| gives every neighbour up to four dead times | | yes | if it or they are slow |
+| seals no epoch | | | once it or a neighbour that still answers has been slow for 10 s. A slow neighbour's lost session only pauses that count |
+
+The links of `f` routers cannot keep up a storm. With CPU to spare, a storm slows failover by under 0.2 s.
+
+To a neighbour that lags or is silent in a shared shortage, or lags and has answered 0.25 s late, a router resends only what an ACK reports missing, and the last datagram. The wait for that doubles, up to 2 s.

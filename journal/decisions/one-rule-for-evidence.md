@@ -48,3 +48,19 @@ Both checkers take only the fewest that explain the file, as the proof needs.
 
 The edited tests are as strict. `test_verdicts.py` refuses format 3 where it refused 2; `keeper.h` and `test_namesakes.py` do the same for their old callers.
 On real processes, stores of a01601c2 with a lifted, a lapsed and an upheld conviction said the same after the upgrade.
+
+## Details from the manual
+
+The manual has these passages in shorter form, or not at all. They are as they stood for 0.4.0.
+
+**From `answers.md`, "When routers lie":**
+
+| other things | are decided by |
+|---|---|
+| which routers and links there are, and which are down | the latest certificates and signed advertisements. One correct router is enough. A link on which those asked are split is `disputed` |
+| a link that is cut off from most that you ask | its own ends, if you ask them and they call it up. Otherwise it is `unreachable`, and the page draws it as down |
+| `lossy` and `unstable` | the latest signed declarations, where fewer than 2f + 1 routers are asked and they differ |
+| dates, and whether a link is `full` | most of those asked, so ask 2f + 1 to be sure. If fewer give dates that are far apart, `explain` gives the range (`disputed_dates`) |
+| loss | each ingress's own count, with the packets for which it has no route. Without any packets it is not known, and `null`. If leaving out f of them moves it by a point or more, `explain` gives the range (`least_loss`, `most_loss`) |
+| which router is behind a socket | its signature on a challenge, with a certified key that is not revoked. Otherwise the socket goes by its path, with a warning. Without `operator.pub`, the name is its own word |
+| what has ended, and a line of `watch` without "held by" | the word of those asked |

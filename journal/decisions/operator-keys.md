@@ -49,3 +49,35 @@ Over 200 files are synced with two calls of `syncfs`, which also wait for whatev
 ## Edited tests
 
 None.
+
+## Details from the manual
+
+The manual has these passages in shorter form, or not at all. They are as they stood for 0.4.0.
+
+**From `keys.md`, "Replacing the operator's key":**
+
+If the whole folder is lost, make a new one with a router's `operator.pub`, and at least one `routers/NAME/router.cert`. Before the next `tally keygen`, copy in every router's: it refuses to make a new router of one that other certificates link to.
+
+1. Run `tally key rotate --keys mesh`, with a `--socket` for each of `f` + 1 running routers, or from [a NOC](../../docs/operate/monitoring.md#a-noc-without-ssh) with `--mesh`. The new key gets a passphrase if the old one had one or is lost; `--passphrase` and `--no-passphrase` overrule that.
+   If the old key is at hand it signs its retirement, for which it needs its passphrase. That is asked last. A wrong one at the terminal changes nothing; leave it empty if it is lost. Without the key, or with a wrong passphrase in a file, the command says so and goes on.
+
+   Until then the folder signs nothing. `tally pardon`, `avoid` and `clear` make that check themselves if they have routers to ask.
+
+If a router will not be back in time, or after a theft there is no time to wait, `tally key confirm --despite-partition` lets the folder sign at once. So does that flag on `tally pardon`.
+
+A router stores the file, so an older `operator.pub` does not bring the old key back: it refuses that at a reload, and raises an alarm at a start.
+
+With that flag, fewer than `f` + 1 will do, if they are all that run and half of the mesh.
+
+**From `keys.md`, "After a backup or a theft":**
+
+Certificates that you have copied into the folder are listed too. Before you disown one, put back the backup's file.
+To adopt a pardon, `rotate` must ask every router, as any may be the last to hold the evidence that it ended. Or add `--despite-partition`, and give your evidence files to `--keep`. It also stops if the pardon is a convict's and no router still has the evidence: give the file to `--keep`.
+
+A disowned order ends at the reload, and one of yours that it had replaced is back. For the rest, reload all routers, and then drain and restart each; one that needs it raises an alarm. Give a router that runs with a forged certificate its own files again.
+A restart undoes forged pardons and a forged `max_compromised`, so the convictions and lapses that they ended are back. A conviction whose evidence has a forged certificate is [`lapsed`](../../docs/operate/incident.md#a-conviction-has-lapsed). It comes back by itself once that router runs with a true certificate for the same key.
+From its reload until its restart, a router that holds a disowned pardon, conviction or `max_compromised` seals nothing. Until the last has restarted, a restarted one may be `catching_up`, so wait only for its links.
+
+**From `keys.md`, "With no router in reach":**
+
+If the list lacks something that a router holds, that router names it in an alarm, and keeps what its own ledger has. It passes evidence on with later certificates for the same keys, if those are listed. An order that it lacks does not count meanwhile. Mend the list, and hand out `operator.pub` again. This needs no private key:

@@ -39,3 +39,16 @@ The price is that `tally key rotate` alone no longer works. It needs routers, or
 Each call of `tally key rotate` gained sockets or `--offline`, in `test_own_keys.py`, `test_planned_work.py`, `test_noc.py`, the testers' scripts and the promises' play. One with a lost key gained `--no-passphrase`. `key_folder_test.cc` and `flooding_test.cc` follow changed signatures. In `up_to_date_test.cc`, a router that is given an old `operator.pub` also loses the stored one, as an old image would. No assertion changed.
 
 **Second reader.** The edits to `test_own_keys.py`, `test_planned_work.py`, the scripts, the play, `key_folder_test.cc` and `flooding_test.cc` are as strict as before: `--offline` is the old behaviour, and a call with sockets must still succeed.
+
+## Details from the manual
+
+The manual has these passages in shorter form, or not at all. They are as they stood for 0.4.0.
+
+**From `keys.md`, "Several commands, or a crash":**
+
+One command uses the folder at a time. Another waits for up to two minutes, and says so. A command changes all its files or none. If a kill or a loss of power cuts it short, run it again before you copy anything:
+any command first finishes the change that the file `mesh/.change` records.
+
+**From `recovery.md`, "An operator's folder from a backup":**
+
+A new router may then get the name of one that came and went meanwhile. Verdicts on the earlier one show its id too, as in `oslo#7`, until you run `tally keygen --retire oslo#7` and hand over that pardon. `--uphold` takes that name too.

@@ -1,7 +1,7 @@
 # Hosts as they are
 
 **The problem.** A tester tried the release on hosts that differ from the test suite's in ordinary ways, and found 19 faults. Another found that a slow or full disk stops traffic.
-Most had one plain fix, and [the guide](../../docs/hosts.md) says how each case behaves now. These needed a choice.
+Most had one plain fix, and [the guide](../../docs/install/hosts.md) says how each case behaves now. These needed a choice.
 
 ## A saved firewall
 
@@ -68,3 +68,47 @@ Every device has a route to fe80::/64 of one metric, so the deletion of each was
 
 **A second reader,** by reading only. The second is stricter. **The first is less strict, because the product now promises less.** 0.1.0 promised a table that no other program can flush, so no forbidden packet could pass.
 The new test pauses the router for the change, and so leaves out the one case in which packets do pass: a flush while it is delivering. No test shows that case, and none could pass. Only the lock would be as strict.
+
+## Details from the manual
+
+The manual has these passages in shorter form, or not at all. They are as they stood for 0.4.0.
+
+**From `hosts.md`, "The check":**
+
+If the host lacks the address in `listen`, the files may be another host's, so its folders, ports and devices are not checked. A router that runs is taken to hold its own ledger, ports and TUN device.
+
+`/etc/tallymesh/tallyd.yaml` is the service's, so that file and all that it names must also be open to the user `tallymesh`. For a port under 1024, the check asks systemd whether the unit has CAP_NET_BIND_SERVICE. It does not see the unit's sandbox:
+
+A router whose loop hangs for 30 s is restarted. A disk that hangs does not cause that, and a systemd or journal that hangs holds up no packet. A unit of your own gets the same from `Type=notify` and `WatchdogSec=`.
+
+**From `hosts.md`, "Addresses and NAT":**
+
+Answers find their way back only to a certified address. So the host sends into the mesh from its first certified address of each family which is not deprecated, and if possible one that no other router is certified for. To choose yourself, put an address on `tally0`.
+
+| address | `tallyd` |
+|---|---|
+| IPv4 | lends it to `tally0`, with the peer 127.0.74.76. It then serves every route into the mesh, `masquerade` and `redirect` |
+| IPv4, on a device whose name sorts after `tally0`, such as `vlan10` | doubles each of its routes with one that names the source, since FRR would take `tally0` for that device. While nftables has a `masquerade` or `redirect` rule, it lends the address all the same. If FRR has run too, it raises an alarm instead: [put an address on `lo`](../bugs/open/nat-needs-an-address-on-tally0.md). Do that with `iptables-legacy` too |
+| IPv6 | doubles its routes likewise, if the kernel might choose another |
+
+In the last two cases a routing daemon's routes [need their own source](../../docs/install/hosts.md#beside-a-routing-daemon).
+
+**From `hosts.md`, "Kernel settings":**
+
+| setting | effect |
+|---|---|
+| `rp_filter` | Use 0 or 2. With 1, packets and ICMP errors from a source that is not routed into the mesh are lost, so path MTU discovery can fail. For 2 to work, `tally0` has the address 127.0.74.75 while it has borrowed none |
+| `ip_nonlocal_bind`, `bindv6only` | None. An address is the host's only if the kernel delivers to it, and `[::]` takes IPv4 too |
+| `disable_ipv6` | IPv4, transit and reloads work. Any route of `routes` that the kernel refuses raises an alarm, and is tried again each second |
+| `ignore_routes_with_linkdown` | A backup route through the mesh serves customers as soon as a port loses its carrier. The host itself hears from behind it within about a second |
+
+**From `hosts.md`, "A small MTU":**
+
+Meanwhile datagrams cross in IP fragments, if the kernel knows of that MTU. If the way loses them in silence, the link stalls for about a second, and then sends only datagrams that fit an MTU of 1,280.
+A busy link may fail once meanwhile. A full packet then takes two datagrams. On a way that is narrower still, each large packet holds up all others for 0.6 s.
+
+**From `mesh-file.md`, "Changes":**
+
+| to | do |
+|---|---|
+| lower `datagram_bytes` | Set it, and drain and restart one router at a time. All go on accepting the old size. Then set `accept_datagram_bytes` to the new one, and restart them in turn again: until then, a compromised router can have others send the old size. Packets that fit 1,472 bytes are always carried. If the old size was larger, `too_big` in `tally show drops` at a transit router means that some router still sends it |

@@ -41,3 +41,24 @@ FRR takes the top byte for a distance. 254 loses even to a floating static route
 It also loses to iBGP, so an egress that announces the prefix of its own next hop might have displaced the route to it. FRR does not install such a route.
 
 That metric also lost to routes that are meant as a last resort, which cut such hosts off: see [last-resort-wins](../bugs/fixed/last-resort-wins.md).
+
+## Details from the manual
+
+The manual has these passages in shorter form, or not at all. They are as they stood for 0.4.0.
+
+**From `edge.md`, "The kernel's routes":**
+
+- Routes straight into `tally0` with metric 4270000000, 4269999999 or 2048 are `tallyd`'s own. Give your static routes another metric.
+  `tallyd` removes those that the setting `routes` no longer has. It puts the others back if they go: at once, or within a second if the kernel does not say so (10 s beside a full table).
+  After `tally0` has been down they stay away for a second, so that FRR notices and puts its own back.
+- The host's other routes to the same prefix win: FRR sees `tallyd`'s at distance 254. Two kinds lose, and can serve only as [a fallback](../../docs/install/hosts.md#while-tallyd-is-not-running).
+  Against a route with a metric over 2048, other than a next hop of BIRD's, it adds one with 2048. Against a route of FRR's to `Null0` or `reject`, whether static or for an aggregate, it adds the prefix's two halves, which a single address does not have.
+- A multipath route hashes by source and destination address, as Linux does by default, and not by port. An ICMP error goes with the connection that it is about.
+- A route for one source or TOS is matched after the host's firewall has translated or re-marked the packet. As in the kernel, an IPv6 route for one source hides its prefix's plain route from other sources.
+
+**From `mesh-file.md`, "Routes":**
+
+Without it, each edge gets all the other routers' prefixes, and learns those of a new edge by itself within seconds. It keeps them in `learned_routes` in its state folder, until it is reloaded or restarted after that edge has been removed or retired, or its certificate disowned. After a restart that takes 30 s.
+
+Another router's aggregate may cover this router's own prefixes or its neighbours' addresses. Without `routes`, it is then routed in parts that leave those out, for as long as it would beat the host's own route to them.
+That is not done for a default route.

@@ -2,7 +2,7 @@
 
 **The problem.** A wire with no certified capacity was taken for full when it showed loss and delay, or a growing queue. Both can be another's doing, so sound links [were throttled](../bugs/open/pace-yields.md). And a policer shows no delay, so [it was never found](../bugs/open/uncertified-link.md).
 
-**Chosen.** Only a wire that is full of our own traffic falls behind: its repairs do not get through, or more is in flight than it carries in time. That begins the pace (`link/arrears.h`). Under a pace, loss is followed as well as delay (`link/pace.h`). [The rules](../../docs/policy.md#links-without-a-certified-capacity) have the figures.
+**Chosen.** Only a wire that is full of our own traffic falls behind: its repairs do not get through, or more is in flight than it carries in time. That begins the pace (`link/arrears.h`). Under a pace, loss is followed as well as delay (`link/pace.h`). [The rules](../../docs/reference/policy.md#links-without-a-certified-capacity) have the figures.
 
 **Measured** in the simulator, on a line of four routers for 100 s, with datagrams of 1,472 bytes. One seed for each case, but for jitter.
 
@@ -27,3 +27,20 @@
 **Costs.** Two bytes on a receipt with gaps. A full wire is found later, and loses more meanwhile. A policer that has been raised is found so up to 30 s later. A wire that is both policed and bad is slowed for a few seconds, until two cuts have shown that its loss is not for the rate.
 
 **Not built.** To slow a certified link that loses steadily at its certified rate, but keeps up. That is a wire of about 80 to 98% of its certificate, whose overflow the far end would confirm. It still becomes `lossy`.
+
+## Details from the manual
+
+The manual has these passages in shorter form, or not at all. They are as they stood for 0.4.0.
+
+**From `policy.md`, "Links without a certified capacity":**
+
+Such a link is not shaped until its wire falls behind. Loss or delay alone may be a fault's, or other traffic's. For two rounds of ACKs running the wire must carry about 1 Mbit/s, and show one of these:
+
+- it loses over two thirds of what it is sent, retransmissions included, as a policer or a small buffer soon does;
+- it has a queue of 15 ms, retransmissions take a third of it, and they are late or a third of all is lost; or
+- its queue keeps growing, and more is in flight than it carries in 0.55 s.
+
+A wire that loses only the larger datagrams is behind a filter, and is not slowed. Otherwise the router shapes the link to a little under what the wire carried, and probes upward by 2% a round until a queue shows. If loss comes first, on a wire that has shown no buffer, it stays 5% under the wire's rate for 2 s, then 8 s, then 30 s between probes. Loss that outlasts two such cuts is a bad wire's, and slows nothing.
+It advertises three quarters of that rate, and at least 1 Mbit/s, as the capacity in that direction. Shaping and the advertised capacity end two minutes after a packet last waited.
+
+A certified link is shaped in the same way once its wire has also lost datagrams beyond repair. That keeps the link up. But nothing is advertised, and its overflow is still judged by the certificate. So it never pauses between probes, and is back at its certified rate a few seconds after the wire is.

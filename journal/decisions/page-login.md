@@ -31,3 +31,17 @@ Guesses are limited for all clients together, since behind a proxy all have one 
 
 With curl from another network namespace, with Chromium, and behind nginx 1.22: under a path, with a foreign `Host`, and with TLS on both sides. Of 11 ways of saving the file of users, ten
 are read alike, and the empty file is refused. The routers are asked no more than without a login, whatever the mesh's size.
+
+## Details from the manual
+
+The manual has these passages in shorter form, or not at all. They are as they stood for 0.4.0.
+
+**From `noc.md`, "For other hosts":**
+
+| | |
+|---|---|
+| `--tls-cert`, `--tls-key` | The certificate with its chain, and its key with no passphrase, in PEM. One file may hold both. TLS is 1.3, or 1.2 with forward secrecy, by OpenSSL |
+| `--users` | Lines of `NAME:HASH`, in bcrypt, yescrypt or SHA-512 crypt. Every URL asks for one of these logins, by HTTP's Basic scheme. All users see the same |
+| Changes | A new user, a removed one and a renewed certificate count from the next request. While the file of users is wrong, nobody is admitted. While the certificate and key are, the last good pair serves |
+| Guessing | Ten wrong passwords are tried in a second, of all clients together. While 16 wait, a new login gets status 429, but those who have logged in go on |
+| A flood | 64 clients are served at once, and each has 5 s to ask. More idle ones than that delay the page, so keep the port from the Internet |

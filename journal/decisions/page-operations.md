@@ -61,3 +61,27 @@ One question is new, for the signed orders. It is put only if 2`f` routers or fe
 - The last known state ends with `tally web`. If routers stop one by one, it is that of the last to answer.
 - A report draws no drain on its map, and has its evidence beside it, not as a download.
 - No tester has tried the mends above.
+
+## Details from the manual
+
+The manual has these passages in shorter form, or not at all. They are as they stood for 0.4.0.
+
+**From `noc.md`, "The page":**
+
+`tally web` serves the map on `127.0.0.1:7476`.
+If no router answers at its start, it warns and waits for them.
+The search box takes a router, a site or a prefix, or part of one, or an address; a click on a router seeks it too. The page then lists only those routers' verdicts, failures and links.
+
+| it shows | by whose word |
+|---|---|
+| The busiest links: what each is offered in one direction, over its capacity. Without a capacity, the rate of customers' packets since the last view | the end that sends, and only of links on the map |
+| Each link that is or was down, and for how long | its ends. The list says so if only one tells of it |
+| Each router that is or was down | the map, or its neighbours, whom the list names if they are three or fewer. One that answers can have been down only before its first link came up |
+| A router that is *cut off*: it answers, and has no link that works | the map |
+| Drained routers and links | the router, or the map if it does not answer. A link's drain shows only while one of its ends answers. The page says so if only one tells of it |
+| Orders, with their reasons and their time left | more than `f` routers. Or half of those that answer, with the operator's signature: the page then says whose word it is, as the order may have been undone |
+| Parts of the mesh with no way between them, as when a convict was the only way, and what customers now lose | the map and the proven verdicts; the ingresses, as in `tally explain` |
+| The evidence of a verdict in force, as a download, also at `evidence?id=convicted:ROUTER` | `operator.pub`: only what it verifies is served |
+| While no router answers, the last view and its evidence, marked as old | the memory of `tally web`, until that restarts |
+
+Routers are asked only while a browser has the page open, so drains, lost ways and silence are dated by when a page saw them.

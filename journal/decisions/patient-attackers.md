@@ -5,7 +5,7 @@ A restart or a pardon [wiped out a thin segment's account](../bugs/open/late-ver
 
 ## Outages
 
-**The rule.** For ten minutes a judge remembers how many seconds of traffic each outage has cost, by the first link that failed. The worst is free. If the others come to 0.6 s, which is 2% of 30 s, the link or segment is `unstable` for 30 s: see [the manual](../../docs/policy.md#blackouts).
+**The rule.** For ten minutes a judge remembers how many seconds of traffic each outage has cost, by the first link that failed. The worst is free. If the others come to 0.6 s, which is 2% of 30 s, the link or segment is `unstable` for 30 s: see [the manual](../../docs/reference/policy.md#blackouts).
 
 Two earlier attempts counted outages, and gave dozens of verdicts on sound segments. This one differs in three ways.
 
@@ -47,3 +47,20 @@ That earns it a verdict after 74 s without the watchlist too, and the test ends 
 | [full-slots](../bugs/open/full-slots.md) | The verdict is remembered already, and waits for a slot's rest. Nothing new was built |
 | [lagging-judge](../bugs/open/lagging-judge.md) | With [this patch](lagging-judge.patch), for the commit that adds it, a judge that only pauses briefly holds counted loss against a segment. That mends the test, and 18 others of lagging routers hold. But on a shared host a judge's pauses are the only sign of its neighbours' longer ones, and no real routers were run with it. It is not kept |
 | five packets a second | The verdicts came at the same times, up to 86 s. So few losses are within the 4 packets that overflow always explains |
+
+## Details from the manual
+
+The manual has these passages in shorter form, or not at all. They are as they stood for 0.4.0.
+
+**From `policy.md`, "The account":**
+
+| debits | result |
+|---|---|
+| 1% in each of nine summaries or intervals running, even under [overload](../../docs/reference/policy.md#overload). Loss is passed over if either end was short of CPU and stood still for 0.5 s, and silence if the upstream end did. After an interval that was never answered, later ones count once two questions about each have gone unanswered | `lossy`; `unstable` if the next hop is among several neighbours that stall |
+
+**From `policy.md`, "Blackouts":**
+
+| an outage costs | the time |
+|---|---|
+| a segment that has been in use for 30 s, if it lost 10 packets or more | in which it usually carries what it lost |
+| a link, if it cut off the neighbour and a router behind that, and left this router with over half of the mesh | for which it has been down, if that is over 1.15 s |

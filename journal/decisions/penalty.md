@@ -2,7 +2,7 @@
 
 The first version had five ways to remember trouble that proves nothing: occasions on a wire, flaps by link and by router,
 doubt, and votes on overload. None saw a wire that lost 20% and was repaired, or a blackout every 64 s. They are now one
-decaying figure for each link and segment ([the rules](../../docs/policy.md#the-penalty)).
+decaying figure for each link and segment ([the rules](../../docs/reference/policy.md#the-penalty)).
 
 ## A bad wire
 
@@ -81,7 +81,7 @@ flows were new; and is now 0%.
 
 ## Corner cases
 
-Details that [the manual](../../docs/policy.md#the-penalty) leaves out, as they stood at `010bce74`.
+Details that [the manual](../../docs/reference/policy.md#the-penalty) leaves out, as they stood at `010bce74`.
 
 While its state is `catching_up` an author lifts only the verdicts of its present branches.
 A declaration says what was left of its probation at the signing (`probation_s`), and the author keeps the probations of its verdicts in force on its disk. So they outlast a restart or a step of the clock. If its store is not whole, it begins each of them again at its start; if it has lost them, the one that was signed. So a verdict is signed anew once its probation has over one and a half times as long to run as it said.
@@ -92,3 +92,18 @@ falls below zero. At 200 it is a strike, and is set to 100. A second sum leaves 
 datagrams a second and 2% of its capacity, so a wire is judged, and cleared, even after its traffic has left. Losses do not count
 in a second in which the receiver's own socket overflowed, nor in the next. Only the link's two ends and its wire can
 move the sum. But a link that is certified for more than its wire carries does lose datagrams, and becomes `lossy`.
+
+## Details from the manual
+
+The manual has these passages in shorter form, or not at all. They are as they stood for 0.4.0.
+
+**From `policy.md`, "The penalty":**
+
+| offence | adds |
+|---|---|
+| a packet comes over a link that is not on its route | a strike |
+| in a trace, the asker's neighbour says that it is blind to a fresh packet, or that it was over 1.75 s old | a strike |
+
+| offence | adds |
+|---|---|
+| an interval of under 10 packets goes unanswered because links keep failing | 1, as a failure |

@@ -68,3 +68,38 @@ While any drain stands, and shortly after, idle segments now take note of failur
 
 **A second reader**, by reading only, found no new way to hide loss: the pass credits no packet, skips segments with recent ones, and spares only failures that a tick at that moment would have spared.
 But while any drain stands, a router that keeps changing the map can make others walk up to 32,768 segments in one poll, ten times a second. That cost is not measured.
+
+## Details from the manual
+
+The manual has these passages in shorter form, or not at all. They are as they stood for 0.4.0.
+
+**From `planned-work.md`, "Drains":**
+
+`--keep`, `--link` and `--undo` are on the router's disk and on those of `f` + 1 neighbours, or all, before the command returns. If that takes over 5 s, as beside a dead neighbour, the router obeys all the same, and the command exits with 3.
+If the router's disk is lost or put back, its neighbours hand them back. If it has a new key too, that takes `f` + 1 neighbours or all, and it raises an alarm. While it cannot be written, every `drain` exits with 3. If the entry is damaged, the router raises an alarm, and is undrained until they do. A router can drain 32 of its links.
+`tally show status` and `tally show neighbors` show drains, as do the metrics `tallymesh_drained` and `tallymesh_link_drained`.
+
+**From `planned-work.md`, "Orders":**
+
+Of the orders about one router or link only the latest counts, so a `clear` also ends an `avoid`, and an older file is refused. They are dated by the
+signer's clock, which must not be over a minute ahead of the mesh's. If all hosts boot with a time before the date of an `avoid` that is in force, it begins again.
+An order keeps its time left when [the mesh steps](../../docs/reference/policy.md#clocks). To replace one from before a step back, `tally` signs a second time, with a higher rank. For a file, `tally order` says which `--rank` to sign with.
+
+**From `planned-work.md`, "A verdict's time left":**
+
+`tally explain` and `tally show exclusions` give it. Further faults prolong a probation, and only the router that gave the verdict knows that. Its name
+stands before "says" in the reason. Other routers give the least that can be left.
+
+**From `policy.md`, "Drains and orders":**
+
+Routes cross a drained router or link only as a last resort. A link's failure earns no penalty if it, or the neighbour, has been drained for 2 s, and this router has seen the traffic leave. A drain excuses nothing else.
+
+| [order](../../docs/reference/protocol.md#orders) | every router |
+|---|---|
+| `AVOID` | crosses that router or link, with traffic or test copies, only if no other way exists, not even a `lossy` or suspected one |
+| `CLEAR` | lifts its own `lossy` and `unstable` verdicts there, and forgets their penalties and suspects, unless they have offended since the order. Accounts stay as they are |
+
+**Lapsed convictions:**
+
+A conviction by witnesses falls if a witness is pardoned or `f` is raised. A router that had the conviction then calls it `lapsed`: it raises an alarm, and routes as if the convict were drained.
+That is neither flooded nor sealed. It ends when the conviction is back, the convict's own key is revoked, or [a pardon lifts it](../../docs/operate/incident.md#a-conviction-has-lapsed).

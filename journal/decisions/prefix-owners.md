@@ -44,4 +44,30 @@ It changes again when they do.
 A withdrawal takes about 15 bytes, and each prefix its text and 2. They stay, since an old certificate never expires. If they do not all fit into 128 KiB, the oldest are left out, the prefixes within an aggregate before those, and `keygen` warns.
 A gateway within an aggregate that has others' prefixes in it costs one more lookup. Neither that nor the time of `keygen` was measured.
 
-A prefix that goes to nobody stays with an owner that does not reload, and so does one whose new owner no running router knows. Both are in [the limits](../../docs/limits.md#what-a-verdict-can-say).
+A prefix that goes to nobody stays with an owner that does not reload, and so does one whose new owner no running router knows. Both are in [the limits](../../docs/reference/limits.md#what-a-verdict-can-say).
+
+## Details from the manual
+
+The manual has these passages in shorter form, or not at all. They are as they stood for 0.4.0.
+
+**From `mesh-file.md`, "Whose prefix it is":**
+
+A destination whose owner is out of reach falls to the next shorter prefix. A route's gateway does not: its packets are dropped. So that this holds where nobody has the owner's certificate, that of an aggregate names the other routers' prefixes within it, and changes with them.
+
+When a router loses a prefix, the certificates of those that get its packets say so. Once one of them has reloaded, the old owner's claim counts nowhere, even if it keeps its old certificate or gets a new key from a backup.
+If the old owner reloads first, its certificate names the `successors`, so that edges which have only learned the prefix go on routing it into the mesh.
+`tally keygen` warns if a certificate has no room for all that.
+
+**From `mesh-file.md`, "Changes":**
+
+| to | do |
+|---|---|
+| take a prefix from a router | Remove it there, and reload the routers that `tally keygen` names. After its last prefix, the TUN device stays until the next restart; a first prefix needs a restart. If no other router's prefix overlaps it, a router that you no longer trust could keep it, with its old certificate: [replace its key](../../docs/operate/incident.md#a-key-that-may-have-leaked). The other edges route the prefix into the mesh until that router is back with its new key, or is [retired](../../docs/install/mesh-file.md#removing-a-router) |
+
+**From `policy.md`, "Egress and primary route":**
+
+If the host's route for a destination has next hops in the mesh, the ingress looks those up, and otherwise the destination itself. For a destination, the longest certified prefix with an owner in reach wins. A next hop has only its longest prefix, which must not be a default route, nor an aggregate whose `more_specifics` hold it. If that owner is out of reach, only another next hop can take the packet.
+A prefix does not count if any certificate has a `Withdrawal` of it from that router, with a higher serial than the router's terms have.
+Of several owners the nearest wins, and then the lowest id. One that is drained or excluded comes last.
+
+Routers refuse a link until they have its certificates. So routes avoid a link that has just been added, unless it is the only way. That lasts 3 s, and the time that those certificates need to cross the map.

@@ -1,7 +1,7 @@
 # Which caveats are limits, and which are bugs
 
 A reader compared the guides of `a01601c2` with each other and with the five promises. They contradicted each other 24 times (C), and weakened a promise 37 times (W).
-The table also goes through [the limits](../../docs/limits.md) (L), and the pages that were called fixed but admitted a remainder (R).
+The table also goes through [the limits](../../docs/reference/limits.md) (L), and the pages that were called fixed but admitted a remainder (R).
 
 The stronger promise stands. A caveat is a limit only with a reason why no program could do better. Anything else is a bug, which is fixed, or has its line in the README, its page and its marked test.
 "Run" was tried on the programs; "read" was settled from the texts or the code only.

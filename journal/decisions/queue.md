@@ -81,7 +81,7 @@ therefore still carry a bit, set by the same threshold.
 
 ## Corner cases
 
-Details that [the manual](../../docs/policy.md#queues) leaves out, as they stood at `010bce74`.
+Details that [the manual](../../docs/reference/policy.md#queues) leaves out, as they stood at `010bce74`.
 
 Summaries and traces together get a quarter of a link while packets wait for it, and for 30 s after one has overflowed. Summaries may also use what reports leave of their budget, but never get more than 32 KiB/s and 5%.
 They wait in a line for each segment or asker, and the lines take turns: first by the way that a summary came, nearest router first. A repeat that is no objection does not join a line that is not empty. Each kind holds at most 8 MiB for a link, and no line more than is left for the others.
@@ -96,3 +96,11 @@ direction, and what the sender gives up there is pleaded too. Both end two minut
   ingress's name, so the line's 32 oldest packets are compared (16 of each, if both lines of victims hold some), and the drop falls on those that came by the busiest way,
   unless the line holds at most four packets and 1,500 bytes. If those hold over 3,000 bytes, each is spared whose rank is more than 1 below their mean by bytes.
   Of the rest, the *drop-eligible* go first: one of packets 2n and 2n + 1 of each run, chosen by a public hash of n. Among the first eight a secret lottery decides.
+
+## Details from the manual
+
+The manual has these passages in shorter form, or not at all. They are as they stood for 0.4.0.
+
+**From `edge.md`, "Beside a routing daemon":**
+
+  The firewall clears it on other TCP and UDP that enters the mesh from the host's addresses, as by source NAT, and on TCP for the host, after your own filters.

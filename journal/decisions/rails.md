@@ -76,3 +76,13 @@ From samples of the long steps of seed 1, taken every millisecond.
 - **Eleven routers had a step of 77 to 245 ms** in second 16, over 80% of it in `ledger/naming`'s search. Convictions took up to 10 s, so accusations outlasted their gathering and were flooded one by one. Those routers are neither large ingresses nor hubs.
 - **Advertisements and their offers are 0.83 of the 1.39 MB.** Each comes three times, on feeds, but the first hundred of a blackout come over half of a router's links, which is 0.08 MB more. Records are 0.27, and frames and ACKs 0.24.
   On seed 2 records are 0.40, most of them in the three seconds after the return. That was not traced.
+
+## Details from the manual
+
+The manual has these passages in shorter form, or not at all. They are as they stood for 0.4.0.
+
+**From `policy.md`, "Egress and primary route":**
+
+There, primary routes and backups also keep to a *rail*, so that a trunk is shared by all the routers of a [site](../../docs/install/mesh-file.md). Rail n is the nth router of each site, by id, among those with a link to another site. An ingress has two rails, and the egress's id picks one.
+The route passes the same sites as the shortest, in as many hops. It leaves its rail for a link that is down, has less capacity than the shortest route's, or costs more than that by over a quarter of the route's mean link; and for what is excluded, drained or suspected.
+To keep traffic off a link, raise its cost by more than that, or drain it.

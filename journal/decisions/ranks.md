@@ -7,7 +7,7 @@ And beside 64 CUBIC or 8 BBR flows, over 1% of small HTTP requests lost a SYN, a
 
 ## What was chosen
 
-The ingress writes [a rank](../../docs/protocol.md#packets) of four bits into each stamp: the logarithm of what the customer has lately sent, times what the flow has. A full line spares the packets that are well below its mean rank.
+The ingress writes [a rank](../../docs/reference/protocol.md#packets) of four bits into each stamp: the logarithm of what the customer has lately sent, times what the flow has. A full line spares the packets that are well below its mean rank.
 The product keeps a surge of many tiny flows from looking small. It costs the ingress three counters for each packet, in 6 kB, and a queue nothing until it drops.
 
 | where the bits come from | |
@@ -67,3 +67,11 @@ The bulk flows get 81 Mbit/s before and after, and 91 from the kernel.
 | `ASmallCustomer.IsNotStarvedByTwoOthersThatSurgeAtOnce`, `.IsNotStarvedByOneSurgeToAnotherEgress` | expected to miss a limit of 2% | must hold a limit of 1% |
 
 **A second reader:** both are stricter, with the same workload and seed. The new expected failure, `ACustomerThatNeedsAThirdOfALink`, did not pass before: its scenario loses 55% at 49e6409a, and 53% now.
+
+## Details from the manual
+
+The manual has these passages in shorter form, or not at all. They are as they stood for 0.4.0.
+
+**From `policy.md`, "Queues":**
+
+The rank is a third of the bit length of the product of what the customer and the flow have lately sent, each in units of 32 bytes and halved every second.

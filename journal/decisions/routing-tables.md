@@ -68,3 +68,21 @@ The change that follows the host's table edited no test. It added one case to `a
 
 Another reader read the later edit of `test_tables_that_do_not_lead…`. Its assertions are unchanged, but it is **less strict**, by design: a host with a rule for a table that does not lead into the mesh may now pay for the notes.
 The old demand cannot hold together with the fix, and `test_while_one_sites_route_comes_and_goes…` demands what was gained for it. No test bounds that new cost.
+
+## Details from the manual
+
+The manual has these passages in shorter form, or not at all. They are as they stood for 0.4.0.
+
+**From `edge.md`, "Several tables":**
+
+A packet on the TUN device does not show which table sent it there. So while another table than the main one is in use, the kernel notes each packet's next hop
+(`next_hops_tally0_locked` in `nft list ruleset`), and `tallyd` looks up every packet there. That costs several times the CPU of forwarding it, also if the other table is only a VPN's. It drops a packet as `table_unknown` if:
+
+- packets with its addresses, and its ports or else its protocol, have gone by two tables within a second, or have just moved to another next hop. So a flow pauses for a second when a rule or a route moves it. If it has gone by two tables, or keeps moving, this raises an alarm;
+- it is IPv4, and the tables name different IPv6 gateways;
+- its route, or the host's first or last rule for another table, has just come or gone; or
+- it may have waited a second to be read, so that its note has expired.
+
+If two tables share only some of their next hops, the kernel also notes each packet's source, mark, device, ports and TOS (`origins_tally0_locked`), so that a flow can fail over to any next hop of its own table.
+It keeps to the shared ones if a rule for either table asks about anything else, such as users, or if its mark changes after it has been routed.
+So does a flow that is translated after routing, if such a rule asks about ports, or if its sender uses several marks for that destination, or several TOS that a rule asks about.

@@ -69,3 +69,11 @@ So it misses the aims for steps, control and exclusion. The 10.4 s is s132-c4, w
 Of the other attackers that struck, each stopped within 1.8 s, and a router at the far west had its accusation within 2.8 s. The scenario's `bypass_s` and `settled_loss` need a longer run than this cut.
 
 The budget, the wait before suspecting and the index of parcels were not measured by themselves. Packets refused as `barred` after convictions are now about as large a loss as the blackout's, and rose from 11 to 15 percent-seconds at 1,600 routers; we do not know why.
+
+## Details from the manual
+
+The manual has these passages in shorter form, or not at all. They are as they stood for 0.4.0.
+
+**From `policy.md`, "Egress and primary route":**
+
+No packet moves during a search, so an ingress spends about 2 ms in 20 on what can wait: a bucket whose route is up and clean may learn of a shorter one some polls late. A victim's searches do not wait.

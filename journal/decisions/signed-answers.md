@@ -16,7 +16,7 @@ Their pages argued that nothing signed says that it is the latest. A signature o
 | The 2f + 1 nearest sign digests of all their verdicts and links | 2f + 1 signatures | Not built. In a large mesh something is always changing, so digests would seldom match |
 | **The 2f + 1 nearest sign one bit for each item that is about to be shown** | 2f + 1 signatures for each 400 items or so | Chosen |
 
-[The protocol](../../docs/protocol.md#signed-answers) has the messages and limits, and [the guide](../../docs/answers.md#who-holds-an-answer) the rules for counting.
+[The protocol](../../docs/reference/protocol.md#signed-answers) has the messages and limits, and [the guide](../../docs/operate/incident.md#who-holds-an-answer) the rules for counting.
 
 ## What the design had to gain
 
@@ -93,3 +93,12 @@ The list of edited tests matches the commits.
 - **The edit of `loaded` is undone.** Those checks are frozen, and the old one is not wrong. Each of its cases is a router that starts with no neighbour, which refuses to answer as it always has.
   In two runs of the plays `liars` and `split`, all 28 such requests were refused, and rows 12 and 28 held with the old check. The edit was also weaker: it took the list at any exit status, and `--doctor` could not have falsified that case.
 - The other three are as strict. The test of the namesake is unedited but for its mark. That of the pardon demands `unproven` in JSON, and that of the hidden conviction demands exit status 3.
+
+## Details from the manual
+
+The manual has these passages in shorter form, or not at all. They are as they stood for 0.4.0.
+
+**From `answers.md`, "Who holds an answer":**
+
+That covers `explain`, `agree`, `watch`, `evidence export`, the page, and `show exclusions`, `congested`, `segments`, `links` and `orders`. `show` prints the signers on standard error.
+The other subjects of `show`, `path`, `trace` and `diff` are one router's own word, and so are the figures of `show links`.

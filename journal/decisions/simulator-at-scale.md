@@ -42,7 +42,7 @@ What is left, at 3,200: about 0.5 GB each for pair keys, steering's destinations
 
 ## Charging CPU
 
-`network.cores_per_router` adds [prices](../../docs/scenarios.md#cpu-in-the-simulator) for packets, datagrams and turns. They are chosen to give the 2.3 to 2.6 µs for a packet and hop
+`network.cores_per_router` adds [prices](../../testbed/README.md#cpu-in-the-simulator) for packets, datagrams and turns. They are chosen to give the 2.3 to 2.6 µs for a packet and hop
 that 640 processes take. It is off by default, as it would redraw every scenario, and most are about something else.
 
 On a ring of 16 routers with four links each, 20 ms turns and 0.05 cores a router, which carry about 19,000 packets/s:

@@ -4,7 +4,7 @@
 
 Three controllers moved the same traffic: a route watch, a balancer, and spillways, with nine private memories of failure
 between them and no unit test. After honest faults a mesh could stay congested for good, and two equal paths were never shared.
-They are replaced by [one loop](../../docs/policy.md#choosing-routes) (be83f5c).
+They are replaced by [one loop](../../docs/reference/policy.md#choosing-routes) (be83f5c).
 
 Figures are from the simulator unless they say otherwise. The first version (bb59a2c) counted only customers' bytes against a
 link's capacity, so in its runs every link has a tenth or more of extra room.
@@ -122,7 +122,7 @@ where the first version's 16-to-1 weight favoured it.
 
 ## Corner cases
 
-Details that [the manual](../../docs/policy.md#congested-links) leaves out, as they stood at `010bce74`.
+Details that [the manual](../../docs/reference/policy.md#congested-links) leaves out, as they stood at `010bce74`.
 
 **Moves.** A bucket's *pressure* is the fraction of its packets that it loses beyond 0.2%, or that cannot fit its route's narrowest link. A full link alone moves no one until its router is `congested`, or a hog could draw traffic onto itself. A bucket looks for another
 route after a random time, from a quarter of 1/√pressure seconds to all of it. Large buckets go first. A bucket is *large* at a twentieth of the link, or at 1/64 of the ingress's traffic if that is less.
@@ -144,3 +144,23 @@ and is taken back if within 1.15 s a router beside the suspect cannot be reached
 A probe that has no answer after 1.5 s begins a pause of 12 s for the suspects on its way.
 
 While a flow or a part of over a tenth of a link loses a quarter, it looks four times as often, and each part searches anew once another has probed.
+
+## Details from the manual
+
+The manual has these passages in shorter form, or not at all. They are as they stood for 0.4.0.
+
+**From `policy.md`, "Congested links":**
+
+Each ingress prices links from its own load notes, which it believes for 10 s, and its own losses. ECN marks count as losses. Nothing is flooded, so ingresses do not all act on the same old news.
+
+| term of a link's price | value |
+|---|---|
+| length | about 0.1 |
+| load `u` | `min(1, (u − 0.85) / 0.2)² + 2 ln max(1, u)`. It is free up to 0.85, so that a detour is filled before another is opened |
+| a loss rate `s` that the load does not explain | raises that first part to `min(1, 10 × s)`, and adds `−2 ln(1 − s)` |
+| a link that this ingress has not used for 20 s | 1.5 to 3.5 times its length, at random. Every new route costs summaries, so an ingress's detours should share links |
+
+1. It loses over 0.2%. It waits a random time of up to 1/√loss seconds, and longer if it is small.
+2. It sends a route probe along the cheapest other route. An ingress sends two a second, and one more for every 200 packets.
+3. It moves if the notes on the probe's report make that route cheaper by 0.2, and it would not lose more there. To leave a suspect or a verdict, it accepts twice the loss.
+4. Within 20 s it probes its primary route, and returns unless that costs more. If it must soon leave again, it waits twice as long.

@@ -9,7 +9,7 @@ is a signature, a path search and an emptied route cache at all 640 routers, and
 full, and so more links failed. Control was 17 GB in a minute.
 
 The broken rule was that a neighbour gets longer only after it has shown itself slow. But flooded work comes to everyone at once, so a router
-can know beforehand. We call that a [storm](../../docs/policy.md#overload). It is weighed by the size of the mesh, so small ones never see it.
+can know beforehand. We call that a [storm](../../docs/reference/policy.md#overload). It is weighed by the size of the mesh, so small ones never see it.
 
 **The disputed epochs** were sealed by a few routers while records took over 3 s to cross the mesh. The first design's guard, to seal nothing soon after a
 record while overloaded, had gone with its votes. It is back. It would not have been enough: several of those routers did not lag themselves. So a slow neighbour
@@ -53,7 +53,7 @@ million segments. We have not separated what the tunnels cost from what the seco
 
 ## Corner cases
 
-Details that [the manual](../../docs/policy.md#overload) leaves out, as they stood at `010bce74`.
+Details that [the manual](../../docs/reference/policy.md#overload) leaves out, as they stood at `010bce74`.
 
 `tallyd` runs its timers only when its socket is empty. If emptying that takes over 0.1 s, it meanwhile answers traces, obeys and passes on blame, and sends what is queued, every 20 ms.
 

@@ -5,7 +5,7 @@
 The first version had route tallies and traces, and no summaries. When a trace ended in an excuse, a router could exclude only
 its own link, and had to guess from timing whether its neighbour was an accomplice. Both sides of that guess were beaten: one
 router had 160 sound links of Harrowgate called `lossy`, and others dropped for good with no verdict. An ingress that kept quiet
-hid any dropper. Now the two ends of every segment [compare signed counts](../../docs/protocol.md#segment-summaries), and the guess is deleted.
+hid any dropper. Now the two ends of every segment [compare signed counts](../../docs/reference/protocol.md#segment-summaries), and the guess is deleted.
 
 ## Choices
 

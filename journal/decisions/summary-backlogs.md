@@ -29,7 +29,7 @@ The last column is the same if the dropper also advertises the longest backlog. 
 ## The rule
 
 It is that of overflow: the sender pleads, the far end of the link vouches, and what is excused without end is public. Both figures go into advertisements, since the summaries that could carry them are what waits.
-[The manual](../../docs/policy.md#summaries-that-wait) has the details.
+[The manual](../../docs/reference/policy.md#summaries-that-wait) has the details.
 
 - **A wait first buys only time,** up to what promise 2 has left. So a dropper beside a mild backlog is still judged, and no router is `congested` for one.
 - **The judge goes by its own queue** for its first link. Segments take turns, so its opening may leave at once while a liar's junk waits for ever.
@@ -58,3 +58,15 @@ With 1,024 segments through 0.1 Mbit/s, false exclusions fell from 56 to 0, also
 - Two faulty neighbours need not fill the link between them, for either plea. So a pair that forges a backlog and calls itself `congested` escapes on an idle link, where silence alone used to exclude it. It could always escape by pleading.
 - A liar can mark its junk `overdue`, and so make a router `congested` whose link it fills. It could do that with packets before.
 - A router can be `congested` though its queues have dropped no packet. It says why. The runs' checks still count that as a failure.
+
+## Details from the manual
+
+The manual has these passages in shorter form, or not at all. They are as they stood for 0.4.0.
+
+**From `policy.md`, "Summaries that wait":**
+
+A thin link with many segments can hold their summaries up for longer than five openings take. Its two ends then [advertise a backlog](../../docs/reference/protocol.md#exchange), and the lesser of their two figures counts. So one router cannot claim a wait on an idle link.
+
+- The upstream end goes on asking for twice the waits on the segment's links, and for as long as its opening lay in its own queue.
+- It stops when the interval is 50 s old. If a router that holds the summaries up is `congested`, the interval is written off. Otherwise it is a debit, as it is if it had packets within their guaranteed rate.
+- A summary is not judged if it begins with an interval that is 57 s old and settled, since either end may have forgotten that.

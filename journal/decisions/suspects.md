@@ -63,7 +63,7 @@ What still failed after this, and its mends, are in [last-faults.md](last-faults
 
 ## Corner cases
 
-Details that [the manual](../../docs/policy.md#suspects) leaves out, as they stood at `010bce74`.
+Details that [the manual](../../docs/reference/policy.md#suspects) leaves out, as they stood at `010bce74`.
 
 A level falls to 1 after 20 quiet seconds, and is forgotten 10 minutes later. A conviction clears those that are too far from the culprit to be its accomplices. Suspects are kept on disk, and are of level 0 or 1 after a restart.
 A suspect that also lies inside a `lossy` segment is avoided for every egress. For that, an egress counts as a suspect if the trouble on the way to it was as near as level 1 asks.
@@ -80,3 +80,11 @@ There are at most 32 victims for an egress, of which the idlest gives way, and e
 ingress does not wait for that: it leaves a router once two of its links, or one twice, have failed under the packets for one
 egress, further apart than one crash explains. A failure does not count if one end lost all its links at once, or can no longer be reached. A router that cannot write its ledger advertises all its
 links as down, and closes them 0.3 s later, when the traffic has left.
+
+## Details from the manual
+
+The manual has these passages in shorter form, or not at all. They are as they stood for 0.4.0.
+
+**From `policy.md`, "Suspects":**
+
+A router also becomes a suspect once two of its links, or one twice, have failed under the traffic within 20 s, and neither failure is a crash. In a storm the ingress waits 3.45 s instead of 1.15 s for that, if an end of the link has not advertised since. A suspect inside a `lossy` segment is avoided for every egress.

@@ -1,7 +1,7 @@
 # A router seals only by a history and a time that it is sure of
 
 **Decision.** No history begins by itself: after a first start, or a reboot of every host, it takes one `tally resume`. And only a router's own host, or the operator, bears out the time.
-Forwarding, detection and exclusion wait for neither. [The guide](../../docs/recovery.md#when-the-whole-mesh-has-been-down) says what to do.
+Forwarding, detection and exclusion wait for neither. [The guide](../../docs/operate/maintenance.md#when-the-whole-mesh-has-been-down) says what to do.
 This replaces the closed island of [whole-stores.md](whole-stores.md) as a way to begin a history, and the witnesses of [knowing-the-time.md](knowing-the-time.md).
 
 ## The problem

@@ -17,7 +17,7 @@ Each item of news crossed nearly every link both ways, and a router of Harrowgat
 | send on a few feeds, and offer on all other links | Chosen. A liar can only delay news |
 | the same for records, and for bad news outside a storm | Not built. Liars could then slow exclusion and failover |
 
-[The protocol](../../docs/protocol.md#flooding) has the rules. An earlier experiment had one mechanism for advertisements and another for admissions.
+[The protocol](../../docs/reference/protocol.md#flooding) has the rules. An earlier experiment had one mechanism for advertisements and another for admissions.
 Here `link/offers` serves both. It also takes a session's inventory as an offer, and the link waits for what that lists.
 Otherwise 16 routers that return together, and feed each other, could call themselves caught up with an empty map.
 
@@ -57,7 +57,7 @@ The sites were dark for 12 s.
 
 ## Corner cases
 
-Details that [the manual](../../docs/protocol.md#flooding) leaves out, as they stood at `010bce74`.
+Details that [the manual](../../docs/reference/protocol.md#flooding) leaves out, as they stood at `010bce74`.
 
 A session opens with an *inventory* from each end, of its records and advertisements, and each sends what the other lacks: pardons first,
 no record before the inventory has come, and none that is void or replaced. An inventory lists at most 120,000 records; a larger ledger leaves out the void and the replaced. After
@@ -80,3 +80,16 @@ So nothing stays behind that a seal depends on. An author's own link to a router
 | with a plea | A router that passes on a note of overflow first sends that inner router's admission, once in a session. So the judge waits for no flood and no disk. It takes the plea as declared if the admission has 90 s still to run |
 | to the disk | Each router, the judge too, checks every new admission, and appends what has changed as one entry, at most once a second. It writes all anew when the appended entries would cost as much to read. Only then does it show them, heed them and flood them |
 | to all | On each link that is up, at most one bundle a second, of at most 64 that the neighbour is not known to hold, and is fed or has asked for. Authors take turns. One that ends over 318.5 s ahead waits, so that a neighbour whose clock is behind does not refuse it |
+
+## Details from the manual
+
+The manual has these passages in shorter form, or not at all. They are as they stood for 0.4.0.
+
+**From `policy.md`, "Flooding":**
+
+- **Feeds** are three neighbours at random, and the last two that brought news which those did not.
+- **Advertisements** go to every neighbour at once if they say more than that links have come up, except in a storm. Of the others, two a second do, with a burst of 8. The rest go on feeds.
+- **After a restart,** a router's neighbours advertise their links to it only once it has advertised again. It calls itself drained until it has the others' certificates.
+- **Offers** leave in turns of 0.2 s, or 1 s for admissions. While over 64 routers are `congested`, admissions are stored and offered only every 3 s, so a new one can take 3 s for each hop. A router asks one neighbour for what it lacks, and a turn later asks all that offered it.
+- **Complaints** of [late records](../../docs/reference/protocol.md#late-records) begin once over a fifth of the epochs are being spoilt, which a router sees 17 s before they are due. A source's first late record is forgiven. The first 2`f` + 1 routers by id begin, and twice as many join every 2 s. Agreement does not depend on who complains.
+- **A neighbour that floods** declarations, or signs a slot three times in 30 s, has its links declared `lossy` by its first 2`f` + 1 neighbours. What a session begins with, and what other routers pass on, does not count toward that. One whose declarations are merely late is only complained of, since a slow disk can cause that.

@@ -52,3 +52,20 @@ The new one is stricter: each attacker harms one packet more, and `bypass_s` cou
 **A second reader** found seed, limits, traffic and times unchanged, and did not run it. The attack is changed, and is not only stricter: the sure first loss is also an early clue, so `bypass_s` cannot be compared with older runs.
 
 **So `excuses` has its first attack again.** It holds with that on its seed, in the one run that was made. Another draw can still leave an attacker that never strikes. `from_first_packet` stays as an option, which no example uses.
+
+## Details from the manual
+
+The manual has these passages in shorter form, or not at all. They are as they stood for 0.4.0.
+
+**From `policy.md`, "Avoiding congested routers":**
+
+Even without loss, a bucket leaves these routers if another way has room:
+
+| router | for |
+|---|---|
+| one that is `congested` | as long as it is |
+| one whose queue drove off traffic of under 100 packets a second, which is too little to show a victim, or did so by dropping the packet of a much smaller sender than the rest | 10 minutes, for that egress |
+| the inner routers of a `lossy` segment, and the verdict's author, so that a false verdict wins it no traffic | as long as the verdict stands |
+| a suspect that was `lossy` | a day more, for that egress, or until its pardon |
+
+A way has room if a route probe finds no load note and no loss on its new links, and the bucket is at most 30% of each. A bucket looks every 2.5 to 10 s. An ingress spends at most 12 probes and three searches a second on this.

@@ -101,3 +101,11 @@ All on thin links only. Nothing was measured on real processes, or with TCP.
 
 With changes 1 to 3, `seed-7013053` failed on its own seed. It failed on 3 of 49 others, and on 2 before them. In three traced runs copies were about a third of what the full link carried, and so change 4 was added.
 It then held, and a variant went from 1 failure in 42 to none. That is too few to show that the own seed holds by more than a new draw.
+
+## Details from the manual
+
+The manual has these passages in shorter form, or not at all. They are as they stood for 0.4.0.
+
+**From `policy.md`, "Queues":**
+
+There, if an ingress's victims of an attack send more than its victims of congestion, those two sub-queues are weighted by what they send, so that the former do not lose more. Neither weighs less than ordinary packets.

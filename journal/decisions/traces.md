@@ -60,7 +60,7 @@ In the first simulation of `one-customer.yaml` the harm ended after 0.53 s, ever
 
 ## Corner cases
 
-Details that [the manual](../../docs/protocol.md#traces) leaves out, as they stood at `010bce74`.
+Details that [the manual](../../docs/reference/protocol.md#traces) leaves out, as they stood at `010bce74`.
 
 An ingress begins eight traces a second, and four on one route. A *lone* loss is one whose neighbours in the run have arrived, and that no queue owns up to. A dropper
 causes many, and a stall or a late report hardly any. So the route that has waited longest goes first, but each lone loss counts as a second of waiting, up to 16.

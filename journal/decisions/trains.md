@@ -25,7 +25,7 @@ We had guessed that bare receipts and hellos were many. They were 4%, so their t
 
 ## The design
 
-[The protocol](../../docs/protocol.md#trains) has the rules. These options were argued, and not built again:
+[The protocol](../../docs/reference/protocol.md#trains) has the rules. These options were argued, and not built again:
 
 | option | why not |
 |---|---|
@@ -126,7 +126,7 @@ That reader found no fault in the argument for [the tags](#why-the-tags-are-soun
 
 ## Why the tags are sound
 
-[The protocol](../../docs/protocol.md#tags) says how they are made.
+[The protocol](../../docs/reference/protocol.md#tags) says how they are made.
 
 - It is a universal hash followed by a pseudorandom function, under keys that are derived apart. GHASH pads content and footer to whole blocks, and
   the lengths fix where they end. So two different datagrams have the same input to SipHash only if GHASH collides, which for at most 4,097 blocks
@@ -137,3 +137,13 @@ That reader found no fault in the argument for [the tags](#why-the-tags-are-soun
 - A datagram is repaired under the keys that it was first sent with. So both ends compute the same checksum even across a renewal.
 - Two keys last for the session, and no content is taken on their word. Whoever stole the checksums' would still need GHASH's to choose a collision.
   Whoever stole the tickets' could spoil trains, as a lossy wire does.
+
+## Details from the manual
+
+The manual has these passages in shorter form, or not at all. They are as they stood for 0.4.0.
+
+**From `policy.md`, "Trains and circuits":**
+
+A sender halves its trains' length for each loss, and adds one datagram for every hundred trains. A train holds the link for at most 0.5 ms plus twice `batch_ms`, the setting for how long a router gathers input before handling it. Without `batch_ms`, trains begin at about 280 Mbit/s.
+
+Each datagram or train takes the circuit that has been given least for its capacity, in turns of 0.1 ms. A train that would hold that circuit for over 10 ms is spread datagram by datagram. A circuit's hold-down is 1 s, and doubles up to 64 s if it fails again within two minutes.

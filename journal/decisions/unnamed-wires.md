@@ -33,3 +33,17 @@ The list is whole. The first test **had become weaker**: with the key left out i
 Naming the ring's wires changes nothing that its tests look at: the rules that keep a link out of the mesh do not depend on them.
 
 Another reader read that repair. Each of the four cases now demands one exact status, with the same words, so the test is as strict as in 0.1.0.
+
+## Details from the manual
+
+The manual has these passages in shorter form, or not at all. They are as they stood for 0.4.0.
+
+**From `edge.md`, "Underlay devices":**
+
+| if | then |
+|---|---|
+| a neighbour is behind a gateway, or on a device without ARP, such as a tunnel | You must set it. Until then `tallyd --check` fails, the router raises an alarm, and each device of the route to that neighbour counts as an underlay device: customers behind it get nothing from the mesh. They are spared until the link has first been up, and while it is down and the host lacks its address for it |
+
+Without the setting, `tallyd` takes the device with the narrowest subnet that holds each neighbour, unless the neighbour has never answered ARP or neighbour discovery there.
+If that device does not have the link's own address too, it is taken only as the link first comes up. Packets for the host and its customers are then dropped for a moment.
+A device that loses its address is remembered, in `wires` in the state folder, until the link has been up on another for some seconds.

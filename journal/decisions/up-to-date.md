@@ -1,6 +1,6 @@
 # One answer to "am I up to date?"
 
-**Decision.** `router/history` alone says whether a router may seal, answer and vouch. It reads no date, and counts no router that has no history. [The manual](../../docs/policy.md#history) has the rules.
+**Decision.** `router/history` alone says whether a router may seal, answer and vouch. It reads no date, and counts no router that has no history. [The manual](../../docs/reference/policy.md#history) has the rules.
 
 ## The problem
 
@@ -45,3 +45,30 @@ Each demanded that a router vouches although it was stopped, or runs although it
 | `test_own_keys.py`, the wiped router after a rotation with a gap | It must be `catching_up`, with the alarm and no seal |
 
 **Second reader.** Read each edit above, and those of `mark.pml` and its test. No check was dropped. The three that stopped a router demanded that it vouch unheard, which is the bug, and `…ThatWasStoppedForAMoment` now pins what that costs. Eight real routers of nine were upgraded from a01601c2. All were then paused, killed, rebooted or wiped at once, 28 times, with at least five marks kept. They always sealed again without the operator.
+
+## Details from the manual
+
+The manual has these passages in shorter form, or not at all. They are as they stood for 0.4.0.
+
+**From `recovery.md`, "Other waits":**
+
+Forwarding goes on through these. [The policy](../../docs/reference/policy.md#other-waits) has the rules.
+
+| after | a router | until |
+|---|---|---|
+| a pause of over 1.15 s | is `catching_up` | its neighbours have answered, which takes a round trip, or 1.15 s more if some are silent |
+| a pause in which its clock stood still | dates its status (`mesh_time`) and metrics (`tallymesh_as_of_timestamp_seconds`) before the pause. They speak of that time, so compare it with another host's | it has met a neighbour that ran on |
+| a start with a store that may be old | convicts nobody by witnesses, as it may have lost a pardon | all its neighbours or more than `f` have sent their ledgers, others vouch for the conviction, or you run `tally resume` |
+
+**From `policy.md`, "History":**
+
+**Refused records.** A verdict or pardon that rests on a key which `operator.pub` lacks is forged, or that file is out of date. For the rest of that session, the link counts as carrying no records. A router neither seals, answers nor vouches while:
+
+- it has refused more than `f` neighbours, or all that it has exchanged ledgers with; or
+- no `f` routers are at an end of every refused link that separates it from the rest;
+- the remaining links bring it the records of under half of its partition, and it has no history, or no remaining neighbour has one. If its map lacks a certificate, the partition counts as the whole mesh; or
+- they bring it under half, its `operator.pub` has a retired key, and a router that refuses the rest says that it has no history, or has been shown its key's retirement. A convicted router's word does not count.
+
+If a neighbour shows that the key in its `operator.pub` has signed its own retirement, it reckons the first two with an `f` of 0.
+
+It notes the wait on disk, so a restart does not end it. Without such a retirement, a liar cannot hold up a router with a way round it to most of the partition. Until the operator's key is first replaced, nor can it hold up two correct neighbours that have their histories.

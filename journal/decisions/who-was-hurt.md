@@ -81,3 +81,14 @@ The first mend has a price: of two that collude, the dropper's victim is `Not ti
 A black hole's worst victims are still only under `Unknown`: of 1,709 packets, 9 were tied to it. Also found: [run-shows-no-full-link](../bugs/fixed/run-shows-no-full-link.md).
 
 By reading, a packet that arrives costs nothing more. A lost one costs two look-ups in ordered maps, and a third if its count is new.
+
+## Details from the manual
+
+The manual has these passages in shorter form, or not at all. They are as they stood for 0.4.0.
+
+**From `answers.md`, "Who was hurt":**
+
+A trace speaks for its customer's losses on that route back to the last pause of 5 s, so an earlier cut's are not `Hurt`. What was lost when a link between other routers failed is left out.
+Not counted are what a full queue owned up to before its customer was [protected](../../docs/operate/monitoring.md#full-links) or had met other harm on that route, and the last packets of a route that fell idle 20 s before any verdict on it.
+A packet that was overtaken counts as missing. Each ingress keeps its 256 worst counts for a day, and `explain` warns of one that has so many.
+The counts grow for a few seconds after a verdict, and an ingress that restarts just then loses its own. `Hurt` says so when either applies, and names the routers of any other verdict that the same damage fits.

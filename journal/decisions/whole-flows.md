@@ -11,7 +11,7 @@ As 640 processes on full cores, half of one stream arrived out of order in most 
 
 ## What was chosen
 
-All of it applies above 64 routers. [The manual](../../docs/policy.md) has the rules.
+All of it applies above 64 routers. [The manual](../../docs/reference/policy.md) has the rules.
 
 Figures are from [the fluid model](few-routes.md#how-we-measured), on `harrowgate` with seed 2647 and 75 more streams, for 45 s. One run each.
 A router now stalls in a share of its steps: its links then carry 15%, and note a burst. The model has no suspects and no rescue. It is in [whole-flows-variants.patch](whole-flows-variants.patch), with the variants.

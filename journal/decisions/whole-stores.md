@@ -1,7 +1,7 @@
 # A router proves that its store is whole, or it catches up
 
 **Decision.** A mark on tmpfs proves after a restart that the store is no backup. A router without that proof takes a neighbour's word. If no router has it, the mesh
-waits until nobody is left to ask, or for `tally resume`. [The manual](../../docs/policy.md#history) has the rule, and [the guide](../../docs/recovery.md#when-the-whole-mesh-has-been-down) what to do.
+waits until nobody is left to ask, or for `tally resume`. [The manual](../../docs/reference/policy.md#history) has the rule, and [the guide](../../docs/operate/maintenance.md#when-the-whole-mesh-has-been-down) what to do.
 
 ## The problem
 
@@ -144,3 +144,30 @@ In the second the bluffer does not attack, and the commands, Prometheus and the 
 **A second reader** found the first lab's workload and limits unchanged. The one demand that is given up was wrong: that a router which drops 30% with no excuse is never excluded.
 But four more had gone with it, even in runs that exclude nothing: the words of `explain` and `show exclusions`, the metric of exclusions, no alert but the notices, and the page's title and panel.
 The first lab now demands each of those again, unless the bluffer's segment is in fact excluded.
+
+## Details from the manual
+
+The manual has these passages in shorter form, or not at all. They are as they stood for 0.4.0.
+
+**From `recovery.md`, "A lost or damaged disk":**
+
+| if | the router | you |
+|---|---|---|
+| it was started with another mesh's files | erases nothing, and waits as with an empty disk. Its drains, counts, learned routes and dates of verdicts do not count there: new ones of the last three go to `mesh-ID` in the state folder | put its own back, unless it is moving there |
+
+**From `recovery.md`, "When the whole mesh has been down":**
+
+No disk can show that it is not a backup. So `tallyd` notes its last commit in a *mark file* in `/run`, which outlives the process but no reboot. A router whose store matches
+the mark needs nobody to vouch for it, however long it was stopped: it seals again 21 s after it has exchanged ledgers with a neighbour. Any other needs a neighbour to vouch for it. The mark must be on tmpfs, and in a container on one that outlives the container's restarts. Set `mark`
+if the control socket's folder is not, or every restart counts as a reboot. `tallyd --check` warns of that.
+
+A router that was stopped or paused, or could not write, may have missed verdicts, and cannot vouch at once. A neighbour that has rebooted or lost its disk then waits:
+
+| if they reach | for |
+|---|---|
+| a router that has stayed up | one exchange of ledgers |
+| every router, or over half of the mesh with their histories | 3 s; up to 7 s after a pause |
+| neither | the cut to heal, or `tally resume` on the router that waits, as below |
+
+So behind a cut, even the shortest restart has a cost: that router seals, but a neighbour with an old or empty disk, or that has rebooted, may wait for you.
+That neighbour [may have lost a verdict](../bugs/open/waits-for-the-operator.md#beside-a-router-that-has-only-restarted) that the other never had. Both forward meanwhile.

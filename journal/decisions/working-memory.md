@@ -40,3 +40,12 @@ It is no limit, and a router that falls behind can still outgrow it. What it the
 also counts `operator new`, which in mimalloc does not call `malloc`. The limits are the same, and each count must still be above zero.
 
 **A second reader,** by reading only: as strict. It counts what it counted before, since `operator new` used to call `malloc`.
+
+## Details from the manual
+
+The manual has these passages in shorter form, or not at all. They are as they stood for 0.4.0.
+
+**From `hosts.md`, "Memory":**
+
+As it starts, `tallyd` sets aside 14 MB, and about 1 MB more for each 7 Mbit/s of its links' certified capacities, up to 128 MB in all. So a surge or an attack seldom
+has to wait for new pages. It takes more if it needs more, and keeps what it has freed for later use. It asks for huge pages for that memory and for its code, and works without them.

@@ -12,7 +12,7 @@ But most suspects come from ordinary faults: a bad wire, a stall, a link that fa
 ## The decision
 
 Bar the return only after harm that no fault causes: packets that were altered, forged, doubled or reordered, or a contradiction in our own trace. A verdict of blame on the route ends that, as it says where the culprit is.
-[The policy](../../docs/policy.md#suspects) has the three rules. Trouble counts as wilful if the route has had such harm in the last 20 s. The mark is kept on disk with the suspects, and ends with them.
+[The policy](../../docs/reference/policy.md#suspects) has the three rules. Trouble counts as wilful if the route has had such harm in the last 20 s. The mark is kept on disk with the suspects, and ends with them.
 
 ## What was tried
 

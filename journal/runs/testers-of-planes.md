@@ -19,7 +19,7 @@ Here two convicts had certificates of 94 kB, and the router had a whole store, n
 | 0.5 Mbit/s | 3.4 s | 6.6 to 7.7 s |
 | 0.1 Mbit/s | 18 s | 37 s |
 
-In the last case it and the stale neighbour sealed 13 epochs in two starts without one conviction, and then logged `superseded`. That is [the limit of 20 s](../../docs/limits.md), which a ledger of half the size now meets.
+In the last case it and the stale neighbour sealed 13 epochs in two starts without one conviction, and then logged `superseded`. That is [the limit of 20 s](../../docs/reference/limits.md), which a ledger of half the size now meets.
 Slow links each still carried most of the backlog, as the first had not ended within 2 s. Usual certificates were not tried.
 
 **Probes can name a sound hop.** Two of 64 ports moved to a box that dropped 30%. The alarm and the signed case named it, but also a hop of their old path, with 31 lost probes. Three minutes later they still did.

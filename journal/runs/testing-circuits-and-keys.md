@@ -30,7 +30,7 @@ A client checked each UDP packet's flow, number, addresses and bytes. No packet 
 ## Seen, and left
 
 - A link that fills reorders some packets, even on a single route. It did so at `bf9ca69b` too. After a stall, links that are 70% full overflow by a few packets.
-- Two kills that came 3 s after a stall each lost up to 0.35 s of traffic. That fits [the slower cases](../../docs/failover.md#when-it-is-slower), but we did not confirm the cause.
+- Two kills that came 3 s after a stall each lost up to 0.35 s of traffic. That fits [the slower cases](../../docs/operate/troubleshooting.md#when-it-is-slower), but we did not confirm the cause.
 - At a starved ingress the client lost 48%, and `tally explain --customer` said 0.33%. The rest never left the host's queue. The docs say that this is not counted, but the answer did not. [It does now](../decisions/customer-counts.md#loss-at-the-edges).
 - Three cores cannot show threads at their full rate.
 

@@ -1,5 +1,5 @@
 // The operator's one description of a network: a topology as scenarios use it, with addresses and prefixes.
-// docs/operating.md has an example.
+// docs/install/guide.md has an example.
 #pragma once
 
 #include "operator/authority.h"

@@ -1,9 +1,9 @@
-"""What docs/protocol.md says of clocks. A router seals epoch T at T + 20 s by its own clock, so its seals show that clock."""
+"""What docs/reference/protocol.md says of clocks. A router seals epoch T at T + 20 s by its own clock, so its seals show that clock."""
 
 from epochs import DATING_ERROR_S
 from record import DELTA_S, REST_OF_WAIT_S
 
-AGREEMENT_S = 0.4  # docs/protocol.md, "Clocks"
+AGREEMENT_S = 0.4  # docs/reference/protocol.md, "Clocks"
 WINDOW_S = 10  # long enough for several seals, of which the promptest is taken
 
 

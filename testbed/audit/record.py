@@ -1,4 +1,4 @@
-"""A run's raw records and the faults inflicted on it, read as docs/run-records.md describes them.
+"""A run's raw records and the faults inflicted on it, read as testbed/README.md describes them.
 
 The run's own checks and figures are never read: the audit recomputes what it needs.
 """
@@ -10,7 +10,7 @@ from pathlib import Path
 
 import yaml
 
-DELTA_S = 3  # docs/protocol.md, "Epochs"
+DELTA_S = 3  # docs/reference/protocol.md, "Epochs"
 SEAL_WAIT_S = 20
 # The wires of a scenario bring a record to all within Δ. So a seal is judged by the faults and verdicts of Δ after its
 # epoch began, which is this long before it was made.

@@ -4,10 +4,10 @@ from record import DELTA_S, covers, is_congestion, named_in
 from traffic import counts, harmed_near, is_recovering, seconds_with_a_path
 from verdicts import first_seen
 
-RENEWAL_S = 120  # docs/protocol.md, "Handshake"
-SECOND_PROBATION_S = 60  # docs/policy.md, "Probation"
-SPLIT_LOSS = 0.25  # docs/policy.md, "Congested links"
-QUIET_S = 300  # docs/protocol.md, "Overflow and admissions"
+RENEWAL_S = 120  # docs/reference/protocol.md, "Handshake"
+SECOND_PROBATION_S = 60  # docs/reference/policy.md, "Probation"
+SPLIT_LOSS = 0.25  # docs/reference/policy.md, "Congested links"
+QUIET_S = 300  # docs/reference/protocol.md, "Overflow and admissions"
 LAST_SUMMARY_S = 35  # the loss may be in a summary that passes this much later
 FOR_GOOD_S = 10  # longer than any few moves explain
 NEWS = ("link_up", "link_down", "excluded", "readmitted")

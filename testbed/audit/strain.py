@@ -5,7 +5,7 @@ import math
 from record import DELTA_S, SEAL_WAIT_S, covers, is_blame
 from verdicts import first_seen
 
-LARGEST_SKEW_S = 0.75  # docs/protocol.md, "Clocks"
+LARGEST_SKEW_S = 0.75  # docs/reference/protocol.md, "Clocks"
 
 
 def lags(life):

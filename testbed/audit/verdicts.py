@@ -194,7 +194,7 @@ def all_end_with_every_verdict(run):
 
 
 def evidence_file_name(verdict):
-    """By docs/evidence.md."""
+    """By docs/reference/evidence.md."""
     is_plain = len(verdict) <= 200 and not (verdict.count(":") > 1 and "_" in verdict)
     digest = "" if is_plain else "+" + hashlib.sha256(verdict.encode()).hexdigest()[:12]
     return verdict[:200].replace(":", "_").replace("*", "_") + digest + ".evidence"

@@ -124,7 +124,7 @@ class EventReader {
     for (const Yaml& entry : yaml["also"].items()) {
       attack.also.push_back(read_choice<attack::Also>(entry, attack::kAlsoNames));
       if (event_.victims.size() < attack::victims_needed(attack.also.back()))
-        entry.fail("this needs more 'victims': docs/scenarios.md says what they stand for");
+        entry.fail("this needs more 'victims': testbed/README.md says what they stand for");
     }
   }
 

@@ -1,4 +1,4 @@
-// When the operator of a simulated mesh, or of a lab, runs `tally resume`: as docs/recovery.md says, and no sooner.
+// When the operator of a simulated mesh or a lab runs `tally resume`: as docs/operate/maintenance.md says, no sooner.
 #pragma once
 
 #include "router/router.h"

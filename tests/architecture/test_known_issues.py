@@ -43,8 +43,8 @@ def test_the_readme_lists_each_known_issue_once_and_nothing_else():
 
 
 def test_the_manual_has_one_whole_row_for_each_limit_and_no_other():
-    text = section("docs/limits.md", "What no fix can change")
-    rows = re.findall(r"^\| \[[^|]+\]\(\.\./journal/bugs/open/([\w-]+)\.md\)[^|]*\| [^|]+ \| [^|]+ \|$", text, re.M)
+    text = section("docs/reference/limits.md", "What no fix can change")
+    rows = re.findall(r"^\| \[[^|]+\]\(\.\./\.\./journal/bugs/open/([\w-]+)\.md\)[^|]*\| [^|]+ \| [^|]+ \|$", text, re.M)
     assert sorted(rows) == sorted(LIMITS)
     assert set(re.findall(r"journal/bugs/(?:\w+/)?([\w-]+)\.md", text)) == LIMITS
 

@@ -1,4 +1,4 @@
-"""The operator's commands against running routers, and docs/incident.md's drill from the attack to the pardon."""
+"""The operator's commands against running routers, and docs/operate/incident.md's drill from the attack to the pardon."""
 import json
 import re
 import shutil

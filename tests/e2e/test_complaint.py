@@ -1,4 +1,4 @@
-"""A customer's complaint, as docs/customers.md answers it: the ingress's figures against iperf3's."""
+"""A customer's complaint, as docs/operate/troubleshooting.md answers it: the ingress's figures against iperf3's."""
 import contextlib
 import json
 import shutil

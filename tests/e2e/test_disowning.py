@@ -199,7 +199,8 @@ def test_the_guides_way_back_leaves_only_what_release_020_reads_and_no_disowned_
     assert rotate(mesh, "--disown").returncode == 0
     hand_out(mesh)
     file = mesh.folder / "a/operator.pub"
-    for command in re.findall(r"`(sed .*?) /etc/tallymesh/operator.pub`", (ROOT / "docs/upgrading.md").read_text()):
+    guide = (ROOT / "docs/operate/maintenance.md").read_text()
+    for command in re.findall(r"`(sed .*?) /etc/tallymesh/operator.pub`", guide):
         subprocess.run([*shlex.split(command), file], check=True)
     assert {line.split()[0] for line in file.read_text().splitlines()[1:]} == {"retired", "kept"}
     restart(mesh, "a")

@@ -1,4 +1,4 @@
-"""What a new operator tripped over in the drill of docs/incident.md."""
+"""What a new operator tripped over in the drill of docs/operate/incident.md."""
 import json
 
 from labs import Lab, scenario_file, tally, wait_until

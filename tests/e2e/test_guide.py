@@ -1,4 +1,4 @@
-"""The Debian package, and the guide of docs/operating.md followed word for word on four throwaway hosts."""
+"""The Debian package, and the guide of docs/install/guide.md followed word for word on four throwaway hosts."""
 import re
 import shutil
 import subprocess
@@ -10,7 +10,7 @@ from namespaces import Host, eventually, needs_root
 from plain_mesh import BIN, ROOT
 
 HERE = Path(__file__).parent
-GUIDE = (ROOT / "docs" / "operating.md").read_text()
+GUIDE = (ROOT / "docs/install/guide.md").read_text()
 UNIT = ROOT / "packaging" / "tallyd.service"
 SCP = """#!/bin/bash
 destination=${!#}; destination=${destination#root@}
@@ -116,9 +116,10 @@ def test_the_installed_manual_has_the_known_issues_and_no_dead_link(tmp_path, pa
     output("dpkg-deb", "--extract", package, tmp_path)
     manual = tmp_path / "usr/share/doc/tallymesh"
     assert subprocess.run([ROOT / "scripts/check-links", manual]).returncode == 0
-    assert {page.name for page in manual.glob("*.md")} > {page.name for page in (ROOT / "docs").glob("*.md")}
-    assert "](known-issues.md)" in (manual / "limits.md").read_text()
-    assert "](mesh-file.md)" in (manual / "operating.md").read_text()
+    installed, source = ({page.relative_to(top) for page in top.rglob("*.md")} for top in (manual, ROOT / "docs"))
+    assert installed > source
+    assert "](../known-issues.md)" in (manual / "reference/limits.md").read_text()
+    assert "](mesh-file.md)" in (manual / "install/guide.md").read_text()
 
 
 @needs_root
@@ -133,7 +134,7 @@ def test_the_packages_alone_give_an_ordinary_user_the_demo_and_the_drill(tmp_pat
         assert "install the package tallymesh-lab" in host.run("tally sim --help", check=False)
         host.run("apt-get install -y ./tallymesh-lab_*.deb", timeout=300)
         assert "kansas-city is convicted" in host.run(f"{user} tally-demo", timeout=300)
-        for command in re.search(r"```sh\n(.*?)```", (ROOT / "docs" / "incident.md").read_text(), re.S)[1].splitlines():
+        for command in re.search(r"```sh\n(.*?)```", (ROOT / "docs/operate/incident.md").read_text(), re.S)[1].splitlines():
             host.run(f"{user} {command}", timeout=120)
         eventually(lambda: "kansas-city is convicted" in host.run(f"{user} tally explain", check=False), "a conviction")
         assert "is pardoned" in host.run(f"{user} tally pardon kansas-city")

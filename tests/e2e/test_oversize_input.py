@@ -1,4 +1,4 @@
-"""Each input gets ten times its limit of docs/limits.md, under a cap on memory, while traffic flows."""
+"""Each input gets ten times its limit of docs/reference/limits.md, under a cap on memory, while traffic flows."""
 import contextlib
 import os
 import socket

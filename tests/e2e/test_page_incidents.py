@@ -158,7 +158,7 @@ class TestAMeshThatIsRestarted:
 
 
 def test_the_attack_that_the_labs_guide_suggests_ends_in_a_conviction(tmp_path: Path) -> None:
-    explore = (ROOT / "docs/lab.md").read_text().partition("## Explore")[2]
+    explore = (ROOT / "docs/operate/lab.md").read_text().partition("## Explore")[2]
     lines = re.findall(r"^    tally lab (.*)", explore, re.MULTILINE)
     up, attack = (shlex.split(line, comments=True) for line in lines[:2])
     with Lab(ROOT / up[1], tmp_path / "lab", *up[2:]) as lab:

@@ -1,4 +1,4 @@
-"""Drains, reloads and the operator's orders, on plain routers under traffic, as docs/planned-work.md has them."""
+"""Drains, reloads and the operator's orders, on plain routers under traffic, as in docs/operate/maintenance.md."""
 import json
 import shutil
 import time

@@ -113,7 +113,7 @@ def test_a_store_without_checksums_keeps_its_orders_drains_and_blame(tmp_path_fa
 def test_the_guides_way_back_keeps_a_conviction_and_an_order_from_after_the_upgrade(
         tmp_path_factory: pytest.TempPathFactory) -> None:
     """The suite has no older programs. So each store is cut down to the one table that those read."""
-    assert "Keep the state folders as they are" in (ROOT / "docs/upgrading.md").read_text()
+    assert "Keep the state folders as they are" in (ROOT / "docs/operate/maintenance.md").read_text()
     with contextlib.closing(OldMesh(tmp_path_factory.mktemp("m"), RELEASE)) as old:
         old.upgrade()
         old.plant("a")

@@ -129,7 +129,7 @@ TEST(AGangThatTakesOnlyOutagesAndNormalOverflow, IsExcluded) {
   EXPECT_THAT(haul.verdicts, is_excluded);
 }
 
-// docs/limits.md gives these figures.
+// docs/reference/limits.md gives these figures.
 TEST(AGangThatTakesOneOutageOfEachLinkAndNormalOverflow, IsExcluded) {
   const Haul haul = take({.strike = 0, .resets_each_link_once = true});
   EXPECT_NEAR(haul.of_half_a_minute, 0.14, 0.01);

@@ -73,7 +73,7 @@ TEST(AFlowThroughAStall, StaysInOrderWhenItReturnsFromADetour) {
   EXPECT_EQ(reordered_by_a_stall(1, 50, 6, 0.6), 0);
 }
 
-// p - q is two members of 4 Mbit/s, certified at 90% of their sum as docs/circuits.md advises.
+// p - q is two members of 4 Mbit/s, certified at 90% of their sum as docs/install/mesh-file.md advises.
 TEST(ABundleThatLosesAMember, GetsNoVerdict) {
   Sketch map;
   map.line({"a", "p"}).line({"p", "q"}, "cost: 10, delay_ms: 2, capacity_mbps: 7.2").line({"q", "z"});

@@ -10,5 +10,5 @@
 
 **Test.** `test_frr_announces_its_ipv6_address_as_the_next_hop_after_a_stop_and_a_start` in [test_own_routes.py](../../../tests/e2e/test_own_routes.py).
 
-**Cost.** A routing daemon's routes do not get that source by themselves. [The guide](../../../docs/edge.md#beside-a-routing-daemon) has the lines for FRR and BIRD.
+**Cost.** A routing daemon's routes do not get that source by themselves. [The guide](../../../docs/install/hosts.md#beside-a-routing-daemon) has the lines for FRR and BIRD.
 The upgrade itself takes the borrowed address away, with the device held or not, so FRR must be restarted once after it. A second reader saw the IPv6 routes stay away until then.

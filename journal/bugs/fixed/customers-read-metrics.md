@@ -6,7 +6,7 @@
 
 **Cause.** They have no login, and nothing looked at where a question came from. A management address would not have helped: Linux takes a packet for any of its addresses by any device.
 
-**Fix.** An edge's firewall goes by the device, as [the manual](../../../docs/edge.md#who-can-read-the-metrics) says. The guide has `127.0.0.1`.
+**Fix.** An edge's firewall goes by the device, as [the manual](../../../docs/install/hosts.md#who-can-read-the-metrics) says. The guide has `127.0.0.1`.
 To drop only what comes from `tally0` would have left the customers' own ports, and the way by the underlay to another router. To refuse `0.0.0.0` would have kept every host that followed the guide from starting, and left those whose files nobody rewrites.
 A tester found that `127.0.0.1` answered a customer on a host with `route_localnet`, so a loopback address has a rule too.
 

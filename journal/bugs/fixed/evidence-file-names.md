@@ -7,7 +7,7 @@
 
 **Cause.** The daemon, the tool and the test bed each made the name by putting `_` for `:`.
 
-**Fix.** One rule for all three, in `src/operator/evidence_file.cc` and [evidence.md](../../../docs/evidence.md#files): such a name is cut to fit, and gets a digest of the id.
+**Fix.** One rule for all three, in `src/operator/evidence_file.cc` and [evidence.md](../../../docs/reference/evidence.md#files): such a name is cut to fit, and gets a digest of the id.
 The audit of a run looks for files by the same rule. A damaged file under the second name no longer stops the evidence from being written.
 
 **Test.** `EvidenceFile.HasANameOfItsOwnThatFitsWhateverTheRoutersAreCalled` and `EvidenceFile.IsWrittenAgainBesideACopyThatIsDamaged`. Both fail with the old rule put back.

@@ -16,7 +16,7 @@ A second way in still does not reach the egress's host itself, or `0.0.0.0/0` wo
 
 **Cost.** The operator lists each second way in. No further lookup for an honest packet, as the host's guard already made it. A liar can raise 16 alarms at each egress.
 
-**Impossible.** A source that no other router is certified for, and any source of an ICMP error, cannot be told from an honest one: [the limits](../../../docs/limits.md#what-a-verdict-can-say) say so. A second reader of the first try also found that the egress's host answers in its own name, with ICMP errors about packets for customers, and to uncertified sources that it routes into the mesh.
+**Impossible.** A source that no other router is certified for, and any source of an ICMP error, cannot be told from an honest one: [the limits](../../../docs/reference/limits.md#what-a-verdict-can-say) say so. A second reader of the first try also found that the egress's host answers in its own name, with ICMP errors about packets for customers, and to uncertified sources that it routes into the mesh.
 
 **The argument, checked.** It stands for uncertified sources: an ingress that carries the Internet's traffic sends any of them honestly, and routes need not be symmetric.
 For ICMP errors from an address that is certified to another router it is a choice. They could be made to need `source_prefixes` like other packets, but one that is not listed would then stop path MTU discovery. An error is never answered, so it cannot do what this bug did.

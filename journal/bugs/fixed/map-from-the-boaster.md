@@ -58,4 +58,4 @@ Links that are down were not counted likewise, as that would cost each signer a 
 The count of links is kept until the map changes. Blame without evidence is put to the signers too, so it stands in for nothing. If lone liars call a sound link down, the status is 3.
 `watch` calls a verdict `unproven` if at most f routers have logged it, none holds it, and nothing accounts for its end.
 See `test_a_liar_cannot_hide_an_order_or_a_link_that_is_down`, `test_blame_that_is_made_up_does_not_stand_in_for_what_the_signers_hold`, and the two tests that were expected to fail.
-Dates, `full` and past events stay each router's own experience, as argued above, and [the manual](../../../docs/answers.md#when-routers-lie) gives them as that.
+Dates, `full` and past events stay each router's own experience, as argued above, and [the manual](../../../docs/operate/incident.md#when-routers-lie) gives them as that.

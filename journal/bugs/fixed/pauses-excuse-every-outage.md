@@ -2,7 +2,7 @@
 
 **State:** fixed.
 
-**How it showed.** By reading, while [every credit and excuse](../../../docs/limits.md#every-credit-and-excuse) was listed with its ration.
+**How it showed.** By reading, while [every credit and excuse](../../../docs/reference/limits.md#every-credit-and-excuse) was listed with its ration.
 
 **Cause.** A router that has just paused, or that lags, may itself be why links fail, so it held no outage against a segment. It still credited the packets. While its host stayed slow, two faulty routers could drop everything before each reset of their link, without end.
 

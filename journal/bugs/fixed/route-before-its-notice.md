@@ -16,7 +16,7 @@ With a01601c2 it was 0, 0, 0, 0, 4 and 4.
 | Where a multipath route hashes by ports, a ping was dropped whenever another flow of its hosts took a new next hop | IPv4 notes have the protocol |
 
 The kernel itself strays in IPv6: with no daemon, 1 of 220,230 packets took the main table while its own route came and went. With an `unreachable` rule behind the tenant's, none of 230,417 did.
-That is too few to prove the remedy, but the rule is needed anyway for when the table's routes go, and [the guide](../../../docs/edge.md#several-tables) has it.
+That is too few to prove the remedy, but the rule is needed anyway for when the table's routes go, and [the guide](../../../docs/install/hosts.md#several-tables) has it.
 
 **Test.** [test_late_notices.py](../../../tests/e2e/test_late_notices.py), in both families, and the three tests after `test_nor_do_any_that_have_just_moved…` in [test_routing_tables.py](../../../tests/e2e/test_routing_tables.py).
 

@@ -5,7 +5,7 @@
 **How it showed.** With fresh dice `fuzz_hostile_neighbor` stopped at "only h is blamed". The verdict was `unstable`, on a link of a correct router
 that the input had restarted twice.
 
-**Cause.** The check allowed that only after three restarts. [The penalty](../../../docs/policy.md#the-penalty) also gives it for two failures that are
+**Cause.** The check allowed that only after three restarts. [The penalty](../../../docs/reference/policy.md#the-penalty) also gives it for two failures that are
 over 10 s apart.
 
 **Fix.** The check follows the penalty: three restarts, or two that are far enough apart to be of two episodes. Two that are closer still allow

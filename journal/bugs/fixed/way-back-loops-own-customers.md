@@ -6,7 +6,7 @@
 
 **Cause.** This release writes `routes` whole, and `tallyd` splits them. In 0.2.0 only `tally keygen` did, so the file is wrong for it with no later setting in it.
 
-**Fix.** That way is gone from [the guide](../../../docs/upgrading.md). It says to put back the saved file, or to have the older `tally keygen` write new ones into a scratch folder, which needs no key and also serves a mesh that has changed since.
+**Fix.** That way is gone from [the guide](../../../docs/operate/maintenance.md#upgrading). It says to put back the saved file, or to have the older `tally keygen` write new ones into a scratch folder, which needs no key and also serves a mesh that has changed since.
 
 The tester had also read in the code that 0.2.0 deletes counts that are over 30 days old, though the guide said that all come back. It does. The guide now says to copy them, and to put them back.
 

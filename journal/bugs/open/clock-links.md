@@ -8,7 +8,7 @@
 **Cause.** The ring is one island, so nobody steps. The link's two ends slew 0.2 s each, and their other neighbours hold them there.
 
 **Fix.** Any rule that closes the gap from neighbours' clocks alone lets liars move the mesh, so it takes a second source of time. `tallyd` hands the router its wall clock while the kernel calls that synchronised.
-A router that is over 0.2 s off it slews toward it, but never so far that a working link would fail. See [Clocks](../../../docs/policy.md#clocks).
+A router that is over 0.2 s off it slews toward it, but never so far that a working link would fail. See [Clocks](../../../docs/reference/policy.md#clocks).
 
 Row 36 was only a matter of speed, as slewing took a second for every 10 ms. So for 15 s after its boot, a router with a link that the clocks keep down slews nine times as fast, within the same 0.2 s of its other neighbours.
 In 100 simulated boots of that play's mesh with such clocks, a link took over 10 s in 62 before, and in 2 after. Row 36 then held in two runs of two. To speed up all slewing in that time did no better, and moved more traffic.

@@ -11,7 +11,7 @@ others. And only a trace freed a lured router, which a transit router never begi
 
 **Fix.** A step waits for the certificates of neighbours that agree. No more neighbours are set aside than the other side has. A router that few
 neighbours hold away from its wall clock goes back to it, and a neighbour that advertises no link lends no island. See
-[Clocks](../../../docs/policy.md#clocks).
+[Clocks](../../../docs/reference/policy.md#clocks).
 
 **What is left.** The wall clock is now a witness, and may be wrong. A router with one correct neighbour and one liar sees the same whichever of the
 two shows its wall clock's time. Before the fix the liar had to catch such a router at its boot, and now it can step it at any time. That is the

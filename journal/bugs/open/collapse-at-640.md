@@ -7,7 +7,7 @@
 
 **Cause.** From second 12 some 280 routers declare themselves `congested`, about ten a second. All 640 flood, check and sync each record. Routers stall, objections run out before the declarations arrive, and the false verdicts are more records.
 
-**Fix.** `congested` is no longer a record, but an [admission](../../../docs/protocol.md#overflow-and-admissions) that names its own end. It travels with the plea, so the judge waits for no flood. For everyone else it takes a slow lane: one write a second, and one bundle a second on each link, however many routers have something to say.
+**Fix.** `congested` is no longer a record, but an [admission](../../../docs/reference/protocol.md#overflow-and-admissions) that names its own end. It travels with the plea, so the judge waits for no flood. For everyone else it takes a slow lane: one write a second, and one bundle a second on each link, however many routers have something to say.
 The judge floods what it was shown, so no router can admit it in private. Cheaper records had not helped (0 to 3% delivered), and with turns at flooding them routers still did not seal.
 
 Every run of `bench/crowded`. Those with the fix shared the machine with compilers of low priority.
@@ -26,7 +26,7 @@ Every run of `bench/crowded`. Those with the fix shared the machine with compile
 | and no shunning where [over 64 are `congested`](../fixed/lossy-hubs.md), beside compilers | 15774 | 95 98 98 76 58 52 32 43 50 55 54 56 56 57 58 | 0 | 0 | 2.9, 3.0, 9.6 | broken: traffic. 31% of all packets lost |
 | and nearly all later fixes, at bd704a3, on a quiet machine | 12249 | 93 95 95 78 54 71 57 37 64 76 71 68 79 71 69 | 0 | 0 | 10, 13, 20 | broken: three streams out for 6 s. 23% of all packets lost |
 
-**What admissions left.** No core is idle in those runs, and `--squeeze`, which takes half the cores from second 40 to 60, never held. 160 routers on 8 cores do the same, and there every debit was logged. [The rules](../../../docs/policy.md#overload) had five faults.
+**What admissions left.** No core is idle in those runs, and `--squeeze`, which takes half the cores from second 40 to 60, never held. 160 routers on 8 cores do the same, and there every debit was logged. [The rules](../../../docs/reference/policy.md#overload) had five faults.
 
 1. *Sound segments.* Packets do expire beside a router that stalls, and its judges are hubs that keep up. They waited for 2`f` + 1 neighbours to answer a probe late, which a hub seldom sees, and a router with eight links never. Now a neighbour that says for 3 s that it lags counts too, and hubs tell their neighbours. (The 3 s came last, so that one pause of a whole host is no shortage: only seed 12798 and later runs have them.)
 2. *Debits from the shortage were kept.* They gave verdicts once it was over, and until then each such segment sent four times the summaries. Now they are dropped, and [lasting loss](lagging-judge.md) is judged apart.

@@ -7,7 +7,7 @@
 
 **Cause.** The account takes declared overflow off without limit, and routing did not avoid what is `congested`.
 
-**Fix.** Every ingress [shuns](../../../docs/policy.md#avoiding-congested-routers) such a router: all traffic leaves for a way that a probe shows to have room, and stays if there is none.
+**Fix.** Every ingress [shuns](../../../docs/reference/policy.md#avoiding-congested-routers) such a router: all traffic leaves for a way that a probe shows to have room, and stays if there is none.
 A link that notes no load may be 70% full, so it has room only for 30% of its capacity. An earlier attempt took it for 35% full, and could overfill it.
 
 **Tried.** To exclude it. On GEANT with no attacker, where 1.77% of all packets were lost, 15.2% were when raw loss gave `lossy`, and 10.0% when it gave `unstable`.

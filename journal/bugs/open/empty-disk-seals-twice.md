@@ -13,7 +13,7 @@
 **Cause.** A router believed its neighbours about 600 spent epochs at most, since a liar could otherwise stop its sealing for ever. The liar and the only survivor sent the same message.
 
 **Fix.** The survivor has proof. Every 20 s each router signs the ranges of epochs that it has spent itself, and keeps on disk enough such attestations to show `f` + 1 signers for each epoch. What they prove is believed without limit,
-and a neighbour's bare word only for the 30 epochs that may be newer. See [Epochs](../../../docs/protocol.md#spent-epochs). The run's check now fails if one router seals an epoch twice differently, whatever the faults.
+and a neighbour's bare word only for the 30 epochs that may be newer. See [Epochs](../../../docs/reference/protocol.md#spent-epochs). The run's check now fails if one router seals an epoch twice differently, whatever the faults.
 
 The first design signed only a time. That was dropped unbuilt: one correct router that had ever been lured to 2096 would have given `f` liars a proof for all time to come. A range holds only what its signer lived through.
 

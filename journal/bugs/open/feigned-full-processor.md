@@ -14,7 +14,7 @@ It sends the same bytes at the same times in both, and so every other router doe
 |---|---|
 | stop the loss | There is no other way, and in the first run no more can pass |
 | blame the router | It would be blamed in the first run too, which promise 1 forbids |
-| call its segments `lossy` | They would be `lossy` in the first run too, where [a full processor](../../../docs/protocol.md#a-full-processor) is promised to be only `congested`. And the traffic would stay, as `lossy` is still used where nothing else exists |
+| call its segments `lossy` | They would be `lossy` in the first run too, where [a full processor](../../../docs/reference/protocol.md#a-full-processor) is promised to be only `congested`. And the traffic would stay, as `lossy` is still used where nothing else exists |
 
 A higher least limit than 1 Mbit/s only moves the line: the two runs exist at any rate that a correct router may name, and below it correct routers are called `lossy`.
 The operator, who knows what the machine can do, can tell them apart by `tallymesh_input_limit_bytes_per_second`.

@@ -9,7 +9,7 @@ A second reader stopped it with two keys, of which one had no correct neighbour.
 
 **Cause.** Only an author's neighbours could speak against it, and only while it had a session.
 
-**Fix.** Any router complains of a source whose records keep spoiling epochs. On the word of more than f, the seal leaves that source's records out, so it no longer matters when they come. See [Epochs](../../../docs/protocol.md#late-records).
+**Fix.** Any router complains of a source whose records keep spoiling epochs. On the word of more than f, the seal leaves that source's records out, so it no longer matters when they come. See [Epochs](../../../docs/reference/protocol.md#late-records).
 A partition may have too few correct routers for that, so in each epoch the word of one *judge* is enough, and routers take turns.
 
 Signed relays over f + 1 rounds (Dolev and Strong, 1983) were weighed, and not built. They would skip nothing, but routers would differ for 3(f + 1) s after every partition, and a relay could hold nothing back.

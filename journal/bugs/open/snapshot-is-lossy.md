@@ -42,7 +42,7 @@ To a resumed router, all the time since the snapshot is one stall. So an end nam
 
 **Test.** `GetsNoSoundSegmentCalledLossy` has lost its mark. `GetsNoVerdictWhereverItStandsAndHoweverMuchItHasLost` rolls each of three routers back by 0.3 to 70 s. No real router was rolled back.
 
-**What no fix can do** is in [the limits](../../../docs/limits.md#what-no-fix-can-change). A router whose memory and disk are both put back has the inputs of its past, bit for bit, and seals the same epoch again.
+**What no fix can do** is in [the limits](../../../docs/reference/limits.md#what-no-fix-can-change). A router whose memory and disk are both put back has the inputs of its past, bit for bit, and seals the same epoch again.
 And a rollback that shows as no stall of 250 ms leaves the same summaries as a neighbour that replaces packets and resets its link, which promise 2 must exclude.
 
 **The argument, checked.** For the epoch it stands, though not because the disk is rolled back too: a router could ask its neighbours before each seal. But the snapshot can be taken between their answer and the seal, and no input then comes before the second one.

@@ -7,7 +7,7 @@
 
 **Cause.** Nothing limits what such a link sends, and repairs come on top. They hide the loss from TCP, so it does not slow down. And without a capacity, no drop can be pleaded as overflow.
 
-**Fix.** A wire that queues and loses, or whose queue keeps growing, is [measured](../../../docs/policy.md#links-without-a-certified-capacity), and the link is shaped to what it carries, repairs included. Its router advertises a figure,
+**Fix.** A wire that queues and loses, or whose queue keeps growing, is [measured](../../../docs/reference/policy.md#links-without-a-certified-capacity), and the link is shaped to what it carries, repairs included. Its router advertises a figure,
 and from then on the link is audited like a certified one: drops are noted and vouched for, victims have floors, and lasting overflow makes the router `congested`.
 An earlier experiment had the ingress shed TCP instead. That did nothing for UDP, and let any router throttle a route unseen.
 

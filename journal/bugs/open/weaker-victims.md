@@ -13,5 +13,5 @@
 **Test.** None of its own, as nothing failed. `ADropperThatKeepsTheOrderOfAQueue.IsLeftByAVictimThatFitsNoOtherWay` is expected to fail for large-victim-stays.
 
 **A second reader** found this page open, though no test and no known issue named it. It records a suspicion that no run bore out, and the first row's remainder has its own page.
-The other two are rules of the manual, in [policy.md](../../../docs/policy.md) and [limits.md](../../../docs/limits.md#what-an-attacker-can-get-away-with), and each puts a move off by seconds where the promise allows a minute. That is by reading: nothing more was run.
+The other two are rules of the manual, in [policy.md](../../../docs/reference/policy.md) and [limits.md](../../../docs/reference/limits.md#what-an-attacker-can-get-away-with), and each puts a move off by seconds where the promise allows a minute. That is by reading: nothing more was run.
 `test_known_issues.py` now fails for such a page.

@@ -3,7 +3,7 @@
 *Measured on the first version (`bb59a2c` or earlier), and not repeated since the router was rewritten.*
 
 `tally lab bundle examples/scenarios/harrowgate.yaml --place-by-load --mtu 60000 --datagram-bytes 32000 [--pps N]`, as
-in [lab.md](../../../docs/lab.md#several-machines), on virtual machines of 8 cores joined by tunnels, whose speed varies. One machine
+in [lab.md](../../../docs/operate/lab.md#several-machines), on virtual machines of 8 cores joined by tunnels, whose speed varies. One machine
 loses power 18 s in, as the third of five attackers begins. It holds routers in the middle of the continent, and no end of a
 stream. Every run is listed, in seconds; the scenario's limits, which allow for no lost machine, are in the last row.
 

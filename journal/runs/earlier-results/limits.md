@@ -1,6 +1,6 @@
 # The limits, as listed at `010bce74`
 
-Kept for its figures. [docs/limits.md](../../../docs/limits.md) is the current page.
+Kept for its figures. [docs/limits.md](../../../docs/reference/limits.md) is the current page.
 
 Each limit links to the page that measured or argued it. The figures are those pages', mostly from the simulator.
 Where the page is a bug's, they are from the commit that brought or changed that page. Other figures are from `3b1411c` or before, unless a commit is named, and were not measured again after the bug fixes.
@@ -72,8 +72,8 @@ Those marked † are older still: of `27361cb`, before the account and the floor
 - Customers' packets are encrypted from ingress to egress, but [without forward secrecy](../../decisions/packets.md#the-cipher). Whoever steals either router's exchange key can read what was recorded
   between the two.
 - Routes, sizes, timing and control messages are in the clear. So is each packet's rank, by which a dropper can tell a large customer or flow from a small one, and guess that a few packets of a high rank are copies. Copying traffic is not detected.
-- **Certificates do not expire, and [replacing the operator's key](../../../docs/keys.md#replacing-the-operators-key) does not undo what a thief has done with it.** Routers keep the verdicts and pardons that they took before.
-- **A [NOC's](../../../docs/noc.md) key reads everything that a router knows,** and neither `tally web` nor `/metrics` has a login. A flood from eight addresses can keep a NOC from connecting.
+- **Certificates do not expire, and [replacing the operator's key](../../../docs/install/keys.md#replacing-the-operators-key) does not undo what a thief has done with it.** Routers keep the verdicts and pardons that they took before.
+- **A [NOC's](../../../docs/operate/monitoring.md#a-noc-without-ssh) key reads everything that a router knows,** and neither `tally web` nor `/metrics` has a login. A flood from eight addresses can keep a NOC from connecting.
 
 ## Faults
 
@@ -87,7 +87,7 @@ Those marked † are older still: of `27361cb`, before the account and the floor
   Where fewer routers stall, their links and segments get the verdicts that a dropper's would.
 - **As 640 processes on eight hosts, `flood.yaml` and `harrowgate.yaml` [miss their limits](../../decisions/storms.md).** The flood costs 0.4 to 1.4% of all packets and up to 2 s of outage,
   and a few sound segments may become `lossy`. Harrowgate overloads those hosts, and loses a third. No correct router was blamed, and no epoch disputed.†
-- **A burst of verdicts in a large mesh**, which one router can bring about, makes a short storm, in which a dead link takes up to 1.5 s to leave the routes, if its router is short of CPU or has a neighbour that answers late. Traffic is [on backups](../../../docs/failover.md#when-it-is-slower) meanwhile, where it has any.
+- **A burst of verdicts in a large mesh**, which one router can bring about, makes a short storm, in which a dead link takes up to 1.5 s to leave the routes, if its router is short of CPU or has a neighbour that answers late. Traffic is [on backups](../../../docs/operate/troubleshooting.md#when-it-is-slower) meanwhile, where it has any.
 - **Agreement on epochs needs a record to cross the mesh in 3 s**, or in the time that [the map shows](../../bugs/fixed/slower-than-delta.md). Blame does not.
 - **A lower `f` holds only once [no router has a certificate with the higher one](../../bugs/fixed/mixed-f.md)**, or that router's key has been replaced, and every listed router has been started. While one has not, each router that restarts is `catching_up`, or needs its own `tally resume`.
 - **A router that is resumed from a snapshot of its memory, and not restarted, [relies on its neighbours' receipts](../../bugs/fixed/snapshot-accused.md)** to find that out before it signs anything. Restart it all the same, or [sound segments can become `lossy`](../../bugs/open/snapshot-is-lossy.md).
@@ -139,7 +139,7 @@ Those marked † are older still: of `27361cb`, before the account and the floor
   Waits grow with it up to about 1.5 s one way. A victim leaves its attacker after three to four times that delay, so 100 hops of 10 ms take 3.5 s.
 - Epochs allow for a record's quickest way across the map, with 20 ms at each router of a long one. On a thin map, attackers that withhold a record can force it round a way that takes longer, and routers so far apart count as partitioned.
 - A route costs two bytes for each router in every packet and report. On `long-haul`, headers are 23% of the data.
-- Only a router with `f` + 2 links [can be named](../../../docs/topologies.md#which-routers-can-be-named) by witnesses. On a thin map the verdicts stay on links.
+- Only a router with `f` + 2 links [can be named](../../../docs/operate/lab.md#which-routers-can-be-named) by witnesses. On a thin map the verdicts stay on links.
 - On 1,500-byte links the customers' MTU is 1,400. On a route of nine routers or more, a full-sized packet travels as two.
 - A certificate holds about 7,000 IPv4 prefixes. Further routes come from the kernel's tables, some milliseconds after they change.
 - **Tenants with overlapping addresses are not supported.** A packet goes to the egress that its table names, but does not say there which table that was; and while that egress is out of reach, the owner of a shorter prefix round its address takes its place.

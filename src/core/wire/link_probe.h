@@ -3,7 +3,7 @@
 //
 //   0x94 | sender (2) | circuit (1) | kind (1) | ticket (8) | number (4) | payload | tag (8)
 //
-// The tag is SipHash of all before it, under a key from the two certificates. docs/protocol.md has the rules.
+// The tag is SipHash of all before it, under a key from the two certificates. docs/reference/protocol.md has the rules.
 #pragma once
 
 #include <optional>

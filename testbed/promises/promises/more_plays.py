@@ -79,7 +79,7 @@ def surge(m):
 
 @play(30)
 def drill(m):
-    """docs/incident.md, as it is written."""
+    """docs/operate/incident.md, as it is written."""
     m.empty_namespace("lab")
     path = f"PATH={m.programs}:$PATH; "
     try:

@@ -1,6 +1,6 @@
 """Checks Tallymesh evidence with nothing but the operator's public key.
 
-A second implementation of docs/evidence.md. It has the message schema in common with the router, and no code.
+A second implementation of docs/reference/evidence.md. It has the message schema in common with the router, and no code.
 """
 import os
 

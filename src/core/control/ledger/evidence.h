@@ -1,4 +1,4 @@
-// Between a record that blames and the file that proves it to an outsider, both ways, as docs/evidence.md has it.
+// Between a record that blames and the file that proves it to an outsider, both ways: docs/reference/evidence.md.
 #pragma once
 
 #include "control/ledger/record.h"
