@@ -197,6 +197,8 @@ Speed: [where-the-time-goes](runs/where-the-time-goes.md), [collapse](decisions/
 | [runs-edge-and-hosts.md](runs/runs-edge-and-hosts.md) | A tester's trials of the edge, the host and the operator's orders in 0.4.0 | A record |
 | [runs-seals-and-answers.md](runs/runs-seals-and-answers.md) | A tester's trials of seals, answers, dates and the upgrade to 0.4.0 | A record |
 | [second-reading-0.4.0.md](runs/second-reading-0.4.0.md) | A second reading of the tests that 0.4.0 edited: what was mended, and what stays looser | A record |
+| [second-reading-planes.md](runs/second-reading-planes.md) | A second reading of the boundary, the store's journal, forward secrecy and the tests that they edited | A record |
+| [testers-of-planes.md](runs/testers-of-planes.md) | A test of the store's journal, the ledger's fetch, probes and forecasts on real routers | A record |
 | [testers-of-speed.md](runs/testers-of-speed.md) | A test of the quicker paths on real routers: two finds beside FRR, and no false blame | A record |
 | [second-reading-speed.md](runs/second-reading-speed.md) | A second reading of the quicker hashes, tables and cures, and of the tests that they edited | A record |
 | [last-check-0.3.0-speed.md](runs/last-check-0.3.0-speed.md) | 640 processes and one router's transit, before and after the fixes of 0.3.0 | Measurements. The 640 are slower, and the cause is not known |

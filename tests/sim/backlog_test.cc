@@ -38,15 +38,23 @@ events: [{}])";
 // What the first neighbour to tell of its backlog then does.
 enum class FirstNeighbor : uint8_t { kSendsAll, kSendsNothing, kSaysItHasSentAll };
 
+struct Return {
+  size_t findings = 0;              // copies that came of the first neighbour's
+  size_t convictions_by_then = 0;   // when it called itself caught up
+  size_t advertisements_ahead = 0;  // of the first neighbour's first record
+  double took_s = 0;
+};
+
 class BacklogWatch final : public Stage {
  public:
-  BacklogWatch(FirstNeighbor conduct, size_t& findings) : conduct_(conduct), findings_(findings) {}
+  BacklogWatch(FirstNeighbor conduct, Return& result) : conduct_(conduct), result_(result) {}
 
   bool on_control_in(Insider&, RouterId from, pb::Control& message) override {
     // r13 has been away too, so it is level at once. It tells nothing of what it learns.
     if (number(from) == 13 && message.has_record()) return false;
     if (message.has_backlog() && !first_) first_ = from;
     if (from == first_ && conduct_ != FirstNeighbor::kSendsAll && message.has_record()) return false;
+    result_.advertisements_ahead += from == first_ && keys_.empty() && message.has_advertisement();
     if (message.record().has_finding()) count(from, message);
     return from != first_ || conduct_ != FirstNeighbor::kSendsNothing || !message.has_ledger_sent();
   }
@@ -57,25 +65,19 @@ class BacklogWatch final : public Stage {
     const std::string key =
         message.abridged().empty() ? verdict::Record::read(message.record()).value().key : message.abridged();
     if (from == first_) keys_.insert(key);
-    findings_ += keys_.count(key);
+    result_.findings += keys_.count(key);
   }
 
   std::set<std::string> keys_;  // of the first neighbour's findings
   FirstNeighbor conduct_;
-  size_t& findings_;
+  Return& result_;
   std::optional<RouterId> first_;
-};
-
-struct Return {
-  size_t findings = 0;             // copies that came of the first neighbour's
-  size_t convictions_by_then = 0;  // when it called itself caught up
-  double took_s = 0;
 };
 
 Return return_beside(FirstNeighbor conduct) {
   Return result;
   const auto stages = [&](const scenario::Plan&, RouterId id) {
-    return number(id) == 12 ? std::make_unique<BacklogWatch>(conduct, result.findings) : nullptr;
+    return number(id) == 12 ? std::make_unique<BacklogWatch>(conduct, result) : nullptr;
   };
   const scenario::Records records = Simulation(with_missed_convictions(), {.stages = stages}).finish();
   const double back = records.run.started_at + 23;
@@ -93,6 +95,11 @@ TEST(ARouterThatHasMissedManyConvictions, IsSentEachOnce) {
   EXPECT_EQ(result.convictions_by_then, kMissedConvictions);
   EXPECT_EQ(result.findings, kMissedConvictions);
   EXPECT_LT(result.took_s, 1);
+}
+
+// The certificates that it would ask for can fill a thin link for longer than an epoch stays open.
+TEST(ARouterThatHasMissedManyConvictions, IsSentThemAheadOfTheMap) {
+  EXPECT_EQ(return_beside(FirstNeighbor::kSendsAll).advertisements_ahead, 0);
 }
 
 TEST(ARouterThatHasMissedManyConvictions, WaitsTwoSecondsAtMostForANeighborThatWithholdsThem) {

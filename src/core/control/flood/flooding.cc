@@ -406,7 +406,8 @@ void Flooding::serve(RouterId neighbor, Peer& peer) {
     return;
   }
   pb::Control message;
-  for (; !peer.order.empty() && link->has_room(); peer.order.pop_front()) {
+  const bool is_held_back = is_held_back_(neighbor);
+  for (; !is_held_back && !peer.order.empty() && link->has_room(); peer.order.pop_front()) {
     const RouterId router = peer.order.front();
     if (!peer.owed[number(router)]) continue;
     peer.owed[number(router)] = false;

@@ -24,6 +24,8 @@ class Flooding final : link::Offers::Owner {
   void set_roster(std::shared_ptr<const wire::Roster> roster) { roster_ = std::move(roster); }
   // Only a Stage does.
   void set_edit(std::function<void(pb::Advertisement&)> edit) { edit_ = std::move(edit); }
+  // Such a neighbour is sent no advertisement yet, or the certificates that it asks for would go ahead of verdicts.
+  void set_is_held_back(std::function<bool(RouterId)> test) { is_held_back_ = std::move(test); }
   // Starts afresh with this neighbour, and adds our advertisements to the inventory for it.
   void open(RouterId neighbor, pb::Inventory& inventory);
   Rejection on_inventory(RouterId from, const pb::Inventory& inventory);
@@ -130,6 +132,7 @@ class Flooding final : link::Offers::Owner {
 
   std::shared_ptr<const wire::Roster> roster_;
   std::function<void(pb::Advertisement&)> edit_;
+  std::function<bool(RouterId)> is_held_back_ = [](RouterId) { return false; };
   std::map<RouterId, Peer> peers_;
   link::Offers offers_{clock_, counters_, links_, *this, 200ms};
   bool any_owed_ = false;

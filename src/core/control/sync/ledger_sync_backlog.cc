@@ -29,6 +29,11 @@ void LedgerSync::hold_back_if_large(RouterId neighbor, Peer& peer) {
   if (bytes >= kLargeBacklog && links_.send(neighbor, message)) peer.turn = Turn::kWaiting;
 }
 
+bool LedgerSync::holds_back_from(RouterId neighbor) const {
+  const auto peer = peers_.find(neighbor);
+  return peer != peers_.end() && peer->second.turn == Turn::kWaiting;
+}
+
 Rejection LedgerSync::on_backlog(RouterId from) {
   Peer& peer = peers_[from];
   if (std::exchange(peer.has_told_backlog, true)) return counters_.reject(Reject::kUnexpected);
