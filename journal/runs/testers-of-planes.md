@@ -44,3 +44,8 @@ No correct router was blamed, and none crashed.
 | the same | restarts of an edge, and a cut or a pause of a minute | loss only meanwhile. Some links and segments became `unstable`, which is no blame |
 | probes | pauses, restarts, another `listen`, blocked ICMP, a flipped bit, removed rounds | No false loss or alarm. A gap is reported; rounds cut from either end only shorten the time covered |
 | `trace`, `whatif`, `evidence export` | about 80 questions, with bad input and with routers paused or dead | the right status, and no crash |
+
+## Since then
+
+The verdicts that waited behind certificates are mended. Advertisements used to wait behind the ledger for room on the link, and a neighbour that held its backlog back left that room to them.
+It now holds both back. The tester's run then took 19.4 s in place of 36.6, and no seals differed where seven had. `IsSentThemAheadOfTheMap` fails without the mend.
