@@ -15,7 +15,6 @@ All runs are of 640 processes on 32 cores of an EPYC of family 25, with a stale 
 | A router that batches reads control first, and waits for its disk | it paid for the rest of its turn by waiting, and so did the record | with the next row: 66 ms against 96, and the last router 308 against 428 |
 | The accused are tested first, for 0.5 s | the ingress spent 24 of its 60 searches on others, and waited for its core | the pair's first conviction at 0.73 to 1.05 s in five runs, against 1.11 to 1.56 in three |
 | Only a testimony's contradiction is checked, and a gathered accusation once | repeated checks | not timed |
-| Each segment of a large mesh has its turn for summaries | all thin segments came due in one half second, 19 to 24 s into the run | the peak is mostly under 60,000 signatures a second, where it was mostly over 64,000, and it comes in each interval. Times: see below |
 | A victim whose packets are copied is not shed | its copies name the attacker | not timed |
 
 **The misrouter's late exclusion** is probably the thin segments' burst. It fell on the attack in the three slowest exclusions of the first sitting (1.10, 1.27 and 1.44 s), two of them the plain dropper's.
@@ -66,7 +65,9 @@ No run blamed or excluded anything sound. **The kick does not end in time.** Adv
 ## What lost
 
 - **Lighter shedding** ([patch](cheap-attacks-shedding.patch), for the commit that added this page): a lag counts in proportion from 45 to 150 ms, and load returns in 1 s once the long waits end. It is out, as the kick went worse with it.
-  That run also had the summaries' turns, so the two are not told apart. The kick with only the turns, which is what is in, was not run.
+  That run also had the summaries' turns, so the two are not told apart.
+- **A turn for each segment's summaries** ([patch](cheap-attacks-turns.patch), for the commit that added it). All thin segments come due in one half second, 19 to 24 s into the run. With turns the peak was mostly under 60,000 signatures a second, where it was mostly over 64,000, and it came in each interval.
+  The later sittings had them. They are out, as the mesh sealed again after three kicks of four without them, and after none of five with them. We did not find why.
 - **The lab's favour stays at 3.** At 1.5 less is lost, but exclusion is no sooner. At 1 the last routers were often transit ones, and one run stalled in the summaries' burst. So no gain here is the lab's.
 - **Time slices by weight** made routers wait longer at rest.
 - **Delaying thin segments within their interval** was not built: promise 2 has only 0.5 s to spare for them.

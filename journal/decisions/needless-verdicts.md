@@ -67,7 +67,6 @@ The manual has these passages in shorter form, or not at all. They are as they s
 
 A segment with under 2,000 packets saves up four intervals for one summary. It does not after a debit, an objection or unusual overflow, or while one of its routers is in an accusation.
 Unless this router lags, it does not either for a minute after the pardon of an inner router, or for 20 s after a trace along the segment went unanswered.
-In a mesh of 256 routers or more, a lot by the segment's ids chooses one interval in four at which such a segment opens, and delays the opening of any other by 1 to 3.5 s, unless one of those things holds.
 An interval is kept for a minute in which the links are up, or 10 minutes in all.
 
 A router relays 400 openings a second from the neighbour that signed them, and four times as many for each further hop, or for answers. For one segment and direction it relays 8 openings and 8 answers in 5 s. On a link, segments take turns.

@@ -8,7 +8,6 @@
 #include "boundary/sample.h"
 #include "control/audit/short_answer.h"
 #include "control/routing/paths.h"
-#include "wire/report.h"
 
 namespace tallymesh::audit {
 namespace {
@@ -46,31 +45,6 @@ bool is_thin(const Segment& segment, Span span) {
   segment.thin_until = span.end;
   return true;
 }
-
-// In a large mesh the summaries of all segments would come at one moment, and those of the thin ones in the same
-// interval. That is more work than any verdict's flood. So each segment has its turn, the same at both ends.
-// See journal/decisions/cheap-attacks.md.
-class Turn {
- public:
-  Turn(const Route& route, uint32_t mesh_size) : is_spread_(mesh_size >= wire::kLargeMesh) {
-    for (const RouterId router : route) lot_ += number(router) * kGoldenRatio;
-  }
-
-  // A thin segment may have to save up less at first.
-  bool ends_saving(Span span) const { return is_spread_ && (span.end + (lot_ >> 8)) % limits::kThinIntervals == 0; }
-  // Only a first question waits for its turn.
-  bool is_past(const Segment& segment) const { return is_spread_ && is_asking(segment.entries); }
-  // Thin segments have no time to spare, and so keep the first second.
-  Duration delay_if_thick() const { return is_spread_ ? 1s + (kSpread - 1s) * (lot_ >> 24) / 256 : 0s; }
-
- private:
-  static constexpr Duration kSpread = 3500ms;
-  static_assert(kSpread + 2 * limits::kAccountTick < limits::kSummaryInterval);
-  static constexpr uint32_t kGoldenRatio = 0x9e37'79b9;
-
-  bool is_spread_;
-  uint32_t lot_ = 0;
-};
 
 uint64_t tag_of(const wire::PairKey& key, const pb::Signed& envelope, const std::string& sample) {
   return key.tag(as_bytes(wire::digest_of(envelope) + envelope.signature() + sample));
@@ -120,8 +94,7 @@ void Exchange::keep_accounts() {
 // debit, a doubt or a recent burst. Nor, while this router has time to spare, one that is near the end of its
 // allowance or on the watchlist, or the first interval after a restart, which has cost time already.
 std::optional<Span> Exchange::due(const Segment& segment) const {
-  const MeshTime late = context_.clock.packet_time() - segment.opening_delay();
-  const Interval end = count::interval_of(late);
+  const Interval end = count::interval_of(context_.clock.packet_time() - segment.opening_delay());
   const auto first = std::ranges::find(segment.entries, false, &Entry::is_settled);
   if (first == segment.entries.end() || first->interval >= end) return std::nullopt;
   if (context_.clock.now() < segment.next_question) return std::nullopt;
@@ -131,11 +104,8 @@ std::optional<Span> Exchange::due(const Segment& segment) const {
   const bool is_cut = spoilt != segment.entries.end() && spoilt->interval < std::min(span.end, segment.stalled_until);
   if (is_cut) span.end = spoilt->interval;
   const auto is_accused = [&](RouterId router) { return context_.ledger.excluded().is_in_accusation(router); };
-  const Turn turn(segment.route, context_.self.certificate.mesh_size);
-  const bool has_turn = is_thin(segment, span) ? turn.ends_saving(span) : late >= start_of(end) + turn.delay_if_thick();
-  const bool is_worth_it = is_cut || span.end - span.first >= limits::kThinIntervals || has_turn ||
-                           turn.is_past(segment) || is_in_trouble(segment, span) ||
-                           std::ranges::any_of(segment.route, is_accused) ||
+  const bool is_worth_it = is_cut || span.end - span.first >= limits::kThinIntervals || !is_thin(segment, span) ||
+                           is_in_trouble(segment, span) || std::ranges::any_of(segment.route, is_accused) ||
                            (!context_.links.overload().has(link::kLagging) &&
                             (span.first <= segment_counters_.counted_from() ||
                              is_using_up_its_allowance(segment, span) || watchlist_.has(segment.route)));
