@@ -3,6 +3,7 @@
 #include "base/search.h"
 #include "boundary/long_routes.h"
 #include "control/ledger/naming.h"
+#include "control/routing/partitions.h"
 
 namespace tallymesh::audit {
 namespace {
@@ -24,6 +25,16 @@ bool has_recent(const Entry& entry) { return std::ranges::any_of(entry.recent, &
 void prefetch_entries(const Segment* segment) {
   for (const Entry& entry : segment->entries)
     prefetch_memory(&entry.interval, bytes_between(&entry.interval, &entry + 1));
+}
+
+// There were other ways to the segment's far end, and all have failed too. The segment did not do that.
+bool was_partitioned(const routing::Topology& topology, const Route& route, Instant since) {
+  const auto reaches = [&](const routing::IsLeftOut& is_left_out) {
+    return std::ranges::binary_search(routing::joined_to(topology, route.front(), is_left_out), route.back());
+  };
+  const auto is_inner = [&](RouterId one) { return std::count(route.begin() + 1, route.end() - 1, one) > 0; };
+  return !reaches([&](RouterId a, RouterId b) { return !topology.was_up_since(a, b, since); }) &&
+         reaches([&](RouterId a, RouterId b) { return is_inner(a) || is_inner(b); });
 }
 
 }  // namespace
@@ -296,7 +307,8 @@ void Accounts::report_outage(const Route& route, Span span, Duration lost) {
   const routing::Topology& topology = context_.topology;
   const auto hop =
       find_hop(route, [&](RouterId a, RouterId b) { return !topology.was_up_since(a, b, began(span.first)); });
-  if (hop) penalty_.report(route, {*hop, topology.failed_at(route[*hop], route[*hop + 1]), lost});
+  if (hop && !was_partitioned(topology, route, began(span.first)))
+    penalty_.report(route, {*hop, topology.failed_at(route[*hop], route[*hop + 1]), lost});
 }
 
 // Neither end forgets an interval that we have not settled, as the two age their entries alike.
