@@ -38,37 +38,6 @@ TEST_F(AnInvestigation, TracesALossAndSuspectsAllWhoCouldHavePlacedItThere) {
   EXPECT_TRUE(chain_[0].auditor.copy_tester.is_examining(RouterId{5}));
 }
 
-class AnInvestigationInAFullMesh : public AnInvestigation {
- protected:
-  AnInvestigationInAFullMesh() {
-    damage(2);
-    while (chain_[0].verdicts().empty() || suspects().empty()) chain_.wait(Chain::kStep);
-    for (size_t position = 0; position < 6; ++position) {
-      auto certificate = std::make_shared<wire::Certificate>(chain_[position].self.certificate);
-      for (size_t other = 0; other < 6; ++other) {
-        if (other > position + 1 || other + 1 < position) certificate->links.push_back({wire::router_id(other), 1, 0});
-      }
-      pb::Advertisement all_up;
-      all_up.set_up("\37");
-      chain_.topology.install(chain_.clock.now(), certificate, all_up, {});
-    }
-    chain_[0].auditor.copy_tester.examine(chain_.whole(), std::array{CustomerId{7}}, suspects(), 0, false);
-  }
-  std::set<RouterId> tested_after(Duration time) {
-    chain_.wait(time);
-    std::set<RouterId> tested;
-    for (const Route* route : chain_[0].auditor.copy_tester.copies(RouterId{5}, CustomerId{7}, 100).routes) {
-      if (route->size() == 3) tested.insert((*route)[1]);
-    }
-    return tested;
-  }
-};
-
-TEST_F(AnInvestigationInAFullMesh, TestsTheAccusedFirstAndThenTheOtherSuspects) {
-  EXPECT_THAT(tested_after(100ms), ElementsAre(RouterId{2}, RouterId{3}));
-  EXPECT_THAT(tested_after(500ms), testing::IsSupersetOf({RouterId{1}, RouterId{4}}));
-}
-
 // Two routes to f have failed on links to d, which can still be reached from b.
 class AnInvestigationIntoFailures : public AnInvestigation {
  protected:

@@ -12,9 +12,6 @@ constexpr size_t kSearchWork = 12'800;
 // So long after an accusation, quick copies take twice their share of a link. Most routes round a suspect have a thin
 // link that is idle, and that sets the time to name it. See journal/runs/where-the-time-goes.md.
 constexpr Duration kHaste = 1s;
-// So long, the suspects that no accusation names get no routes. Their searches, copies and accusations would take the
-// processor and the links that the accused one's conviction waits for. They then have kHaste, whoever is convicted.
-constexpr Duration kAccusedGoFirst = 500ms;
 
 }  // namespace
 
@@ -167,9 +164,7 @@ void CopyTester::dismiss_bystanders(CopyTest& copy_test) const {
   const auto is_convicted = [&](const auto& one) { return excluded.is_convicted(one.first); };
   if (std::ranges::none_of(copy_test.suspects, is_convicted)) return;
   std::erase_if(copy_test.suspects, [&](const auto& one) {
-    const bool has_had_its_turn =
-        !one.second.put_off_until || context_.clock.now() >= *one.second.put_off_until + kHaste;
-    return one.first != context_.self.id() && !excluded.is_in_accusation(one.first) && has_had_its_turn;
+    return one.first != context_.self.id() && !excluded.is_in_accusation(one.first);
   });
 }
 
@@ -213,17 +208,7 @@ void CopyTester::tend(RouterId egress, const CopyTest& copy_test, RouterId route
   if (router == context_.self.id() || suspect.copies_left == 0 ||
       table_.common().of(router) >= limit_for(egress, copy_test, router))
     return;
-  if (!suspect.accused_since && is_put_off(copy_test, suspect)) return;
   if (spent > 0 || context_.clock.now() >= suspect.next_search) add_routes(egress, copy_test, router, suspect);
-}
-
-// Only once.
-bool CopyTester::is_put_off(const CopyTest& copy_test, Suspect& suspect) const {
-  for (const auto& [router, other] : copy_test.suspects) {
-    const bool goes_first = other.accused_since && context_.clock.now() < *other.accused_since + kAccusedGoFirst;
-    if (goes_first && !suspect.put_off_until) suspect.put_off_until = *other.accused_since + kAccusedGoFirst;
-  }
-  return suspect.put_off_until > context_.clock.now();
 }
 
 // f + 1 routes that differ in how they enter or leave the suspect, and that pass no other suspect if they can. Quick

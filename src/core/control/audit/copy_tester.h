@@ -47,7 +47,6 @@ class CopyTester {
     TokenBucket rate{limits::kCopiesPerSecond, limits::kCopiesPerSecond / 20};
     int64_t quick_left = limits::kQuickCopies;
     std::optional<Instant> accused_since;
-    std::optional<Instant> put_off_until;
     Instant next_search{};
   };
   struct CopyTest {
@@ -71,7 +70,6 @@ class CopyTester {
   bool may_use(const Route& route, const CopyTest& copy_test, RouterId suspect) const;
   void plan(RouterId egress, CopyTest& copy_test);
   void tend(RouterId egress, const CopyTest& copy_test, RouterId router, Suspect& suspect);
-  bool is_put_off(const CopyTest& copy_test, Suspect& suspect) const;
   void add_routes(RouterId egress, const CopyTest& copy_test, RouterId router, Suspect& suspect);
   bool takes_stand_ins(const Suspect& suspect) const;
   void copy_through(Suspect& suspect, size_t bytes, bool is_victim);
