@@ -39,6 +39,7 @@ Designs that were built and lost, or were not finished. Each lies beside the pag
 | [stale-site-seals.patch](bugs/open/stale-site-seals.patch) | 88f07b6e |
 | [thin-victim-comes-home.patch](bugs/open/thin-victim-comes-home.patch) | 16bf837b |
 | [trickle-behind-resets.patch](bugs/open/trickle-behind-resets.patch) | ded7961e |
+| [cheap-attacks-accused-first.patch](decisions/cheap-attacks-accused-first.patch) | bc3223bb |
 | [cheap-attacks-shedding.patch](decisions/cheap-attacks-shedding.patch) | 6f894245 |
 | [cheap-attacks-trials.patch](decisions/cheap-attacks-trials.patch) | 92a672c7 |
 | [claimants-deep-of-late.patch](decisions/claimants-deep-of-late.patch) | 6aee9705 |

@@ -71,3 +71,16 @@ No run blamed or excluded anything sound. **The kick does not end in time.** Adv
 - **The lab's favour stays at 3.** At 1.5 less is lost, but exclusion is no sooner. At 1 the last routers were often transit ones, and one run stalled in the summaries' burst. So no gain here is the lab's.
 - **Time slices by weight** made routers wait longer at rest.
 - **Delaying thin segments within their interval** was not built: promise 2 has only 0.5 s to spare for them.
+
+## The accused first was taken back
+
+The gate then failed `one-customer` and `long-flows`, each on its own seed, for control traffic. [The patch](cheap-attacks-accused-first.patch) brings the rule back.
+
+| control share, %; the limit is 0.5 | `one-customer` | `long-flows` |
+|---|---|---|
+| the accused first | 0.549 | 0.540 |
+| and the others get back only the time that they were put off, not a whole second | 0.549 | 0.540 |
+| all at once | 0.438 | 0.441 |
+
+The victim's ingress sent 19.4 MB of copies, against 4.9. We guessed that the later dismissal of bystanders did that, and the second row refutes it. The cause was not found.
+In those two runs the rule named the attacker after 0.96 and 0.76 s, against 0.68 and 0.97. At 640 processes it had named the pair about 0.4 s sooner, so it is worth tracing.

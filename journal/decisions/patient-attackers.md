@@ -64,3 +64,8 @@ The manual has these passages in shorter form, or not at all. They are as they s
 |---|---|
 | a segment that has been in use for 30 s, if it lost 10 packets or more | in which it usually carries what it lost |
 | a link, if it cut off the neighbour and a router behind that, and left this router with over half of the mesh | for which it has been down, if that is over 1.15 s |
+
+## Two partitions
+
+`healing` then failed on two seeds of four, its own among them. It cuts the mesh in two twice, two minutes apart, and one link crosses both cuts. A segment over that link was `unstable` after the second.
+So an outage is not counted if there are other ways to the segment's far end, and all of them failed too. Both seeds then hold. Attackers that sit on all of several ways gain what they had before the rule.
