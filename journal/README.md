@@ -32,7 +32,7 @@ Speed: [where-the-time-goes](runs/where-the-time-goes.md), [collapse](decisions/
 | [summary-backlogs.md](decisions/summary-backlogs.md) | Both ends of a link must advertise that summaries wait, as a simpler excuse let droppers go | Stands |
 | [patient-attackers.md](decisions/patient-attackers.md) | Outages add up for ten minutes, and thin segments under suspicion do not save up | Stands. Amends [account](decisions/account.md) |
 | [one-sync.md](decisions/one-sync.md) | A verdict costs one sync: the store's journal | Stands |
-| [cheap-attacks.md](decisions/cheap-attacks.md) | Control first and the accused first; turns for summaries and lighter shedding lost | Stands. The aims are missed |
+| [cheap-attacks.md](decisions/cheap-attacks.md) | Control first and fewer checks. The accused first, turns for summaries and lighter shedding lost | Stands. The aims are missed |
 | [late-news.md](decisions/late-news.md) | More credit for one failure behind long links or a snapshot, for the whole ration of outages | Stands |
 | [one-judge.md](decisions/one-judge.md) | One pure judge of loss, one table of offences, one state of overload, and why the core did not shrink | Stands |
 | [dates.md](decisions/dates.md) | A packet is dated where its segment begins, and none expires in transit | Stands |
