@@ -105,6 +105,7 @@ class Overload {
     explicit OwnClock(const Clock* own) : clock(own) {}
     OwnClock(const OwnClock&) = default;
 
+    // NOLINTNEXTLINE(bugprone-unhandled-self-assignment): it changes nothing
     OwnClock& operator=(const OwnClock& /*other*/) { return *this; }
     Instant now() const { return clock->now(); }
   };
