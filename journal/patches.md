@@ -38,6 +38,7 @@ Designs that were built and lost, or were not finished. Each lies beside the pag
 | [stale-pardon.patch](bugs/open/stale-pardon.patch) | 2fbf4f7a |
 | [stale-site-seals.patch](bugs/open/stale-site-seals.patch) | 88f07b6e |
 | [thin-victim-comes-home.patch](bugs/open/thin-victim-comes-home.patch) | 16bf837b |
+| [two-surges.patch](bugs/open/two-surges.patch) | 9e950c42 |
 | [trickle-behind-resets.patch](bugs/open/trickle-behind-resets.patch) | ded7961e |
 | [cheap-attacks-accused-first.patch](decisions/cheap-attacks-accused-first.patch) | bc3223bb |
 | [cheap-attacks-shedding.patch](decisions/cheap-attacks-shedding.patch) | 6f894245 |

@@ -34,7 +34,7 @@ Both are kept. The second costs the mesh some of what the first gains, as flows 
 
 - A victim gets less than its third where modest ingresses together need more than two thirds of the link.
 - With no claim on a link, chance still decides who loses in a short queue: 2.4% for an ingress at five sixths of its part. The second rule could hold there too, but was not measured so.
-- [A customer beside its own ingress's surge](../bugs/fixed/two-surges.md) gains nothing, as both rules are between ingresses.
+- [A customer beside its own ingress's surge](../bugs/open/two-surges.md) gains nothing, as both rules are between ingresses.
 
 ## Details from the manual
 

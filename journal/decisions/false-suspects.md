@@ -75,7 +75,7 @@ No rule was changed for them. The largest class needs less control traffic on th
 | loss after a conviction or in a surge | 1.5 times the bound, plus 2 points | not run |
 | a victim with a wide enough way | whole within 10 s | not run |
 | an ingress within its share, beside a claim | under 2% | its tests held, some commits before the last |
-| of 16 bugs of suspects, forgotten harm and claims | 8 closed | 5: two-surges and home-through-the-unstable are new |
+| of 16 bugs of suspects, forgotten harm and claims | 8 closed | 4: home-through-the-unstable is new. [The mend of two-surges](../bugs/open/two-surges.md#equal-weights) was taken back |
 | expected failures of scenarios | fewer | two lines fewer, and none added |
 | random scenarios that fail | 20 of 5,000 | 1 of 144 fresh ones, which fails before these changes too. Of 200 from seed 7320000, 2 against 1, some commits earlier |
 | those with no attacker | 2 of 2,000 | not run |

@@ -51,7 +51,7 @@ The stronger promise stands. A caveat is a limit only with a reason why no progr
 | W19 | Drains, counts and harm | A crash still costs the counts since their last write, and the answer says so | [lost-disk-ends-a-drain](../bugs/open/lost-disk-ends-a-drain.md) |  |
 | W20 | Orders and a rotation | Bug |  | [rotation-drops-certificates-in-use](../bugs/fixed/rotation-drops-certificates-in-use.md), [rotation-in-a-partition](../bugs/fixed/rotation-in-a-partition.md) |
 | W21 | Sealing twice | Bug | [empty-disk-seals-twice](../bugs/open/empty-disk-seals-twice.md), [snapshot-is-lossy](../bugs/open/snapshot-is-lossy.md) | [seals-twice-by-default](../bugs/fixed/seals-twice-by-default.md) |
-| W22 | Surges | Bug | [starving-streams](../bugs/open/starving-streams.md), [two-surges](../bugs/fixed/two-surges.md), [false-victims](../bugs/fixed/false-victims.md) |  |
+| W22 | Surges | Bug | [starving-streams](../bugs/open/starving-streams.md), [two-surges](../bugs/open/two-surges.md), [false-victims](../bugs/fixed/false-victims.md) |  |
 | W23 | A rotation | Bug | [rotation-leaves-a-gap](../bugs/open/rotation-leaves-a-gap.md) | [missed-rotation-is-a-flood](../bugs/fixed/missed-rotation-is-a-flood.md) |
 | W24 | Only neighbours are reloaded | Limit: a router with an empty disk has only its certificate to tell a site from the mesh | [stale-mesh-size](../bugs/fixed/stale-mesh-size.md) |  |
 | W25 | The wrong customer | Bug |  | [first-policy-rule](../bugs/fixed/first-policy-rule.md) |

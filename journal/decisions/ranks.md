@@ -2,7 +2,7 @@
 
 ## The problem
 
-A queue is fair among ingresses, and cannot see customers or flows. So a customer of 20 packets a second lost 38% beside [two surges](../bugs/fixed/two-surges.md) of its own ingress.
+A queue is fair among ingresses, and cannot see customers or flows. So a customer of 20 packets a second lost 38% beside [two surges](../bugs/open/two-surges.md) of its own ingress.
 And beside 64 CUBIC or 8 BBR flows, over 1% of small HTTP requests lost a SYN, and took 1.3 s.
 
 ## What was chosen

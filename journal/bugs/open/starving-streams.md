@@ -47,7 +47,7 @@ to fill datagrams on 80 ms of credit (40), and to hold a report until a datagram
 **Second reader.** By reading, no divisor is under one, and whoever the old rule singled out the new one does too, so a dropper gains no cover. With 100 flows that all lost 30% to 100% alike for a minute,
 chance made up to three claims of the 32 that there is room for, where it made none before (`AClaim.IsMadeForFewWhereAllLoseMuchAlike`).
 
-The mends of [two-surges](../fixed/two-surges.md) and [starved-summaries](../fixed/starved-summaries.md) moved two pinned runs across the line, and changed no rate. Of 16 other seeds, before and after:
+The mends of [two-surges](two-surges.md) and [starved-summaries](../fixed/starved-summaries.md) moved two pinned runs across the line, and changed no rate. Of 16 other seeds, before and after:
 618561174, which now holds, starves on 10 and 10; `inquiries-crowd-summaries-seed-3`, which now starves too, on 4 and 3.
 
 With [fewer honest suspects](../../decisions/doubts.md) and shared detours, ten of these scenarios fail 34 runs of 120, where they failed 50. [Ranks](../../decisions/ranks.md#options) and three other rules did no better.

@@ -90,7 +90,6 @@ FairQueue::Waiting& FairQueue::add(Instant /*now*/, const Origin& origin, Bytes 
   if (!line.expedited && is_expedited(waiting)) line.expedited = &waiting;
   line.load += load;
   load_ += load;
-  share.count_offer(kind_of(origin), load);
   if (!origin.is_report) {
     fade(share);
     share.asked += load;
@@ -98,8 +97,9 @@ FairQueue::Waiting& FairQueue::add(Instant /*now*/, const Origin& origin, Bytes 
   return waiting;
 }
 
-void FairQueue::Share::count_offer(Kind kind, size_t load) {
-  offered[kind] += static_cast<uint32_t>(load);
+void FairQueue::count_offer(const Origin& origin, size_t load) {
+  auto& offered = shares_.at(key_of(origin))->offered;
+  offered[kind_of(origin)] += static_cast<uint32_t>(load);
   if (offered[kOthers] + offered[kClaimed] + offered[kRescued] < kRecentOffers) return;
   for (uint32_t& bytes : offered) bytes /= 2;
 }
@@ -117,15 +117,13 @@ bool FairQueue::Share::is_due(uint64_t sent) const {
   return std::ranges::any_of(lines, [&](const Line& line) { return line.is_due(sent); });
 }
 
-// A surge is claimed too, as it loses most. It must not take more than half from the customers that it dwarfs.
-uint64_t FairQueue::Share::within_share(Kind kind, uint64_t cost) const {
-  const bool is_surge = kind == kClaimed && offered[kOthers] > 0 && offered[kClaimed] > 2 * offered[kOthers];
-  return kind == kOthers || is_surge ? limits::kVictimsWeight * cost : cost;
+uint64_t FairQueue::within_share(Kind kind, uint64_t cost) {
+  return kind == kOthers ? limits::kVictimsWeight * cost : cost;
 }
 
 // The claimed never weigh less than ordinary packets.
-uint64_t FairQueue::Share::turns_for(Kind kind, uint64_t cost, bool is_thin) const {
-  if (!is_thin || kind != kClaimed || offered[kRescued] <= offered[kClaimed]) return within_share(kind, cost);
+uint64_t FairQueue::Share::turns_for(Kind kind, uint64_t cost) const {
+  if (kind != kClaimed || offered[kRescued] <= offered[kClaimed]) return within_share(kind, cost);
   return std::min(cost * offered[kRescued] / (offered[kClaimed] + 1), within_share(kOthers, cost));
 }
 
@@ -252,7 +250,7 @@ FairQueue::Served FairQueue::serve(size_t room, uint64_t sent) {
     const uint64_t cost =
         cost_of(next->load, next->origin, weights_of(share, kind == kOthers ? Weights{1, 1, 1} : weights())[kind]);
     share.turn += cost;
-    line.turn += share.turns_for(kind, cost, is_thin_);
+    line.turn += share.turns_for(kind, cost);
   }
   count_served(share, next->load);
   return {&remove(share, line, next), &line.codel, line.frames.empty()};

@@ -31,9 +31,9 @@ class FairQueue {
   Waiting& add(Instant now, const Origin& origin, Bytes frame, size_t load);
   // Whether a queue that CoDel keeps short still holds several frames.
   void set_wide(bool is_wide) { is_wide_ = is_wide; }
-  // On a thin link an ingress's claimed weigh less while its rescued offer more than they do: with equal parts, a
-  // victim would lose more for having been rescued.
-  void set_thin(bool is_thin) { is_thin_ = is_thin; }
+  // After add(), on a thin link. Then an ingress's claimed weigh less while its rescued offer more than they do: with
+  // equal parts, a victim would lose more for having been rescued.
+  void count_offer(const Origin& origin, size_t load);
   // The frame whose turn it is, unless it needs more than that room in a datagram. One that is stale, now that the
   // link has `sent` so many bytes, needs no turn, and costs none, as the caller will drop it.
   Served serve(size_t room, uint64_t sent);
@@ -84,11 +84,9 @@ class FairQueue {
     uint64_t served_claimed = 0;  // its part of served_[kClaimed], when that had been halved `halvings` times
     uint64_t asked = 0;           // all its bytes that have had to wait, halved likewise
     uint64_t halvings = 0;
-    std::array<uint32_t, kKinds> offered{};  // bytes that have had to wait, of late
+    std::array<uint32_t, kKinds> offered{};  // bytes, of late: see count_offer()
 
-    void count_offer(Kind kind, size_t load);
-    uint64_t within_share(Kind kind, uint64_t cost) const;
-    uint64_t turns_for(Kind kind, uint64_t cost, bool is_thin) const;
+    uint64_t turns_for(Kind kind, uint64_t cost) const;
     bool empty() const;
     bool is_due(uint64_t sent) const;
     Kind next_to_serve(uint64_t sent) const;
@@ -103,6 +101,7 @@ class FairQueue {
   };
 
   static Kind kind_of(const Origin& origin);
+  static uint64_t within_share(Kind kind, uint64_t cost);
   Weights weights() const;
   Weights weights_of(const Share& share, Weights common) const;
   static bool is_below(uint64_t theirs, double part, uint64_t rest);
@@ -130,7 +129,6 @@ class FairQueue {
   std::array<uint64_t, 2> askers_{};       // ingresses that have had to wait: since the last halving, and before it
   uint64_t era_ = 0;
   bool is_wide_ = false;
-  bool is_thin_ = false;
 };
 
 }  // namespace tallymesh::link

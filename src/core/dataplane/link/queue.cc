@@ -47,7 +47,7 @@ void Queue::hold(Instant now, const Origin& origin, Bytes frame, size_t data_byt
   waiting.sent_before = sent_;
   waiting.stale_after = sent_ + static_cast<uint64_t>(bytes_in(limits::kLongestWait));
   lines_.set_wide(bytes_in(limits::kQueueTarget) > 2 * limits::kLeastStanding);
-  lines_.set_thin(is_thin());
+  if (is_thin()) lines_.count_offer(origin, load);
   if (load > 0) make_room(load);
 }
 

@@ -1,6 +1,7 @@
 # two-surges: a customer that once filled a link is starved by the next that does
 
-**State:** fixed.
+**State:** partly fixed; the rest was tried and failed.
+**Known issue:** Small customers share the loss of their own ingress's surge if together they need over a fifth of what the ingress gets on that link, or if it gets under about 0.3 Mbit/s there.
 
 **How it showed.** Found by a tester, on real routers with no fault. A customer ran one TCP transfer of 5 s. Another then surged to three times the link, and the first, at 50 packets a second, lost 70% from then on. Without the transfer it lost only the first 1.5 s.
 
@@ -8,7 +9,7 @@
 
 **Fix.** A claim ends if its customer loses a quarter to overflow, no worse than those beside it, and would fit with all that is ordinary into a fifth of what gets through. Its line is then beyond its floor, so the claim promised nothing.
 
-**Tried.** Two customers that surge at once lose like everyone else, so nobody is claimed. To claim every customer that loses much [left true victims out for 8 to 44 s](protection-wears-out.md).
+**Tried.** Two customers that surge at once lose like everyone else, so nobody is claimed. To claim every customer that loses much [left true victims out for 8 to 44 s](../fixed/protection-wears-out.md).
 Only a line for each customer would mend all cases, and a transit router cannot tell customers apart.
 
 **Test.** `ACustomerThatOnceFilledALink.IsNotStarvedByTheNextThatDoes` loses 72% without the fix. `AClaim.EndsForASmallCustomerThatOnlyWaitsBehindASurge` shows the rule. `ASmallCustomer.IsNotStarvedByTwoOthersThatSurgeAtOnce` is expected to fail.
@@ -30,7 +31,9 @@ A line of under 3,000 bytes spares nobody, which is why the early end of a claim
 
 ## Equal weights
 
-**Fix.** A line of claimed packets that offers over twice as much as its ingress's ordinary line weighs only as much as that. So the ordinary customers have half of the share beside a surge, and `ACustomerThatNeedsAThirdOfALink` has lost its mark.
+**Tried, and taken back:** [the patch](two-surges.patch) starves streams on thin links. `seed-9002190` failed on 9 of its first 14 seeds, where 1 of 57 is recorded. Without the rule, 6 of 8 such seeds held again, and so did `seed-16000599`.
+
+A line of claimed packets that offers over twice as much as its ingress's ordinary line weighs only as much as that. So the ordinary customers have half of the share beside a surge, and `ACustomerThatNeedsAThirdOfALink` holds.
 To give the two lines equal weight always would take the four fifths from a true victim, which two tests of `Queue` demand. Rescued packets keep their weight in any case.
 
 **What is no bug.** Customers that together need over half of the share lose packets beside a surge: they are above their fair part. A line of under 3,000 bytes still spares no rank, so there two customers that are both unclaimed share their loss.
