@@ -153,6 +153,11 @@ void Steering::check_for_relapse(const Bucket& bucket) {
   if (!hop) return;
   std::vector<RouterId> ends{route[*hop], route[*hop + 1]};
   const bool is_unstable = bucket.has_ventured && table_.excluded().touches(ends[0], ends[1]);
+  // A router that fails as a whole explains the failure, and its neighbour is no suspect.
+  const auto fails_as_a_whole = [&](RouterId end) {
+    return table_.excluded().verdict_on(std::array{end}) || table_.excluded().amid_failures().contains(end);
+  };
+  if (is_unstable && std::ranges::any_of(ends, fails_as_a_whole)) std::erase_if(ends, std::not_fn(fails_as_a_whole));
   std::erase_if(
       ends, [&](RouterId end) { return is_unstable ? end == route.front() || end == route.back() : !is_back_at(end); });
   if (!ends.empty()) suspect(audit::Incident::of_failure(route, std::move(ends), clock_.now()));
