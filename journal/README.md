@@ -205,6 +205,7 @@ Speed: [where-the-time-goes](runs/where-the-time-goes.md), [collapse](decisions/
 | [last-check-0.3.0-promises.md](runs/last-check-0.3.0-promises.md) | The promises, checked from outside after the last fixes of 0.3.0 | A record of 529ba299 |
 | [manual.md](decisions/manual.md) | One page of 118 KB becomes a design, a protocol and a policy | Stands |
 | [the-boundary.md](decisions/the-boundary.md) | Taking the control plane out of the data plane's reach, and the rules that replace the one thread | Begun |
+| [unmerged.md](decisions/unmerged.md) | The control thread, several workers and shorter steps: built, and not in the product | Patches |
 | [what-if.md](decisions/what-if.md) | Forecasts by the routers' own planner, and how far off they are | Stands. The aim of 10 points is missed |
 | [link-probes.md](decisions/link-probes.md) | `tally trace`, and probes that name a box between two routers | Stands |
 | [arm64.md](decisions/arm64.md) | A fallback that gives the same bytes, a library that did not, and the container image | Stands |

@@ -79,3 +79,9 @@ No rule was changed for them. The largest class needs less control traffic on th
 | expected failures of scenarios | fewer | two lines fewer, and none added |
 | random scenarios that fail | 20 of 5,000 | 1 of 144 fresh ones, which fails before these changes too. Of 200 from seed 7320000, 2 against 1, some commits earlier |
 | those with no attacker | 2 of 2,000 | not run |
+
+## The neighbour of an unstable router
+
+With all of the above, `home-through-the-unstable` starved a stream for 6 s on seed 19, which its test runs. That was the only failure on 392 seeds. Before these changes one of 393 failed too, by another check.
+The new rule for traffic that has taken what is `unstable` made suspects of both ends of a link that failed under it. It now spares the neighbour of a router that fails as a whole, and seeds 1 to 20 hold.
+We did not show that the false suspect starved that stream: the change may only have redrawn the run.

@@ -1,6 +1,6 @@
 # The boundary between the data plane and the control plane
 
-**State:** begun. The data plane includes nothing of the control plane. It still waits for answers, so both must run on one thread.
+**State:** begun. The data plane includes nothing of the control plane. It still waits for answers, so both must run on one thread. [The rest is a patch](unmerged.md).
 
 ## The problem
 
