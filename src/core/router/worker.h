@@ -1,5 +1,5 @@
 // The data plane's switchboard. It takes time, packets, datagrams and commands, and gives packets, datagrams and
-// events. It knows nothing of the control plane: see docs/planes.md.
+// events. It knows nothing of the control plane: see journal/decisions/the-boundary.md.
 #pragma once
 
 #include "dataplane/forward/forwarder.h"
