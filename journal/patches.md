@@ -43,6 +43,7 @@ Designs that were built and lost, or were not finished. Each lies beside the pag
 | [cheap-attacks-accused-first.patch](decisions/cheap-attacks-accused-first.patch) | bc3223bb |
 | [cheap-attacks-shedding.patch](decisions/cheap-attacks-shedding.patch) | 6f894245 |
 | [cheap-attacks-trials.patch](decisions/cheap-attacks-trials.patch) | 92a672c7 |
+| [cheap-attacks-turns.patch](decisions/cheap-attacks-turns.patch) | 5ebefdb3 |
 | [claimants-deep-of-late.patch](decisions/claimants-deep-of-late.patch) | 6aee9705 |
 | [collapse.patch](decisions/collapse.patch) | c7d96771 |
 | [coming-to-rest-variants.patch](decisions/coming-to-rest-variants.patch) | 1524917e |

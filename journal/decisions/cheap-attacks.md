@@ -67,7 +67,7 @@ No run blamed or excluded anything sound. **The kick does not end in time.** Adv
 - **Lighter shedding** ([patch](cheap-attacks-shedding.patch), for the commit that added this page): a lag counts in proportion from 45 to 150 ms, and load returns in 1 s once the long waits end. It is out, as the kick went worse with it.
   That run also had the summaries' turns, so the two are not told apart.
 - **A turn for each segment's summaries** ([patch](cheap-attacks-turns.patch), for the commit that added it). All thin segments come due in one half second, 19 to 24 s into the run. With turns the peak was mostly under 60,000 signatures a second, where it was mostly over 64,000, and it came in each interval.
-  The later sittings had them. They are out, as the mesh sealed again after three kicks of four without them, and after none of five with them. We did not find why.
+  The later sittings had them. They are out, as the mesh sealed again after [three kicks](../runs/harrowgate-0.4.0.md#the-kick) of four without them, and after none of five with them. We did not find why.
 - **The lab's favour stays at 3.** At 1.5 less is lost, but exclusion is no sooner. At 1 the last routers were often transit ones, and one run stalled in the summaries' burst. So no gain here is the lab's.
 - **Time slices by weight** made routers wait longer at rest.
 - **Delaying thin segments within their interval** was not built: promise 2 has only 0.5 s to spare for them.

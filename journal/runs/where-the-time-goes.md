@@ -1,7 +1,7 @@
 # Where the time goes
 
 `bench/phases.py` plays Harrowgate as 640 processes for 28 or 30 s. Each router writes its running totals after every turn: CPU, time in the run queue, packets shed, checks, searches and writes.
-All runs here were on 32 virtual cores of an EPYC of family 25, and all but [one](#with-all-the-cures) with a compiler profile that was out of date. They end early, so the scenario's checks were not judged.
+All runs here were on 32 virtual cores of an EPYC of family 25, and all but two ([with all the cures](#with-all-the-cures), and [at 0.4.0](#at-040)) with a compiler profile that was out of date. They end early, so the scenario's checks were not judged.
 
 **The aims are missed.** Exclusion should take 0.7 s and naming 2 s, with 1% shed. They take 0.8 to 1.5 s and 2.0 to 3.0 s, and 8 to 15% is shed during the attacks.
 
@@ -123,6 +123,29 @@ The scenario's times count only the first of the pair.
 
 **The rest is cheaper, and the floods are as they were.** In all ten the last router was an edge, which ran for 1 to 4% of the time. In nine it was ready to run for 78% or more.
 Nine routers in ten obey within 0.23 to 0.48 s, and the last within 0.42 to 1.13. The pair's first conviction still comes 1.5 s after its accusation.
+
+## At 0.4.0
+
+One run at 5ebefdb3 with a fresh profile, on seed 79025. The host took 0.2 cores. With the turns recorded and `perf` running, the mesh rested in 30 cores, against 22 to 27 in [whole runs](harrowgate-0.4.0.md), and those were mostly quicker.
+
+| phase | two that collude: the first | alters | drops, and does not lie | misroutes | the limit |
+|---|---|---|---|---|---|
+| noticed, and traced | 0.20 | 0.33 | 0.11 | 0.14 | 0.16 |
+| a verdict is on one disk | 0.26 | 0.73 | 0.17 | 0.17 | 0.20 |
+| excluded | 0.32, 0.41, 0.64 | 0.85, 0.97, **1.46** | 0.23, 0.31, 0.42 | 0.23, 0.31, 0.95 | **0.30** |
+| bypassed | 0.30 | 0.58 | 0.19 | 0.31 | 0.24 |
+| a conviction is on one disk | 0.93 | 1.36 | 0.17 | 0.74 | 0.80 |
+| named | 1.15, 1.27, **2.01** | 1.47, 1.59, 1.83 | 0.23, 0.31, 0.42 | 0.84, 0.95, 1.11 | **0.90** |
+
+The second of the pair was excluded at 2.02, 2.13 and 3.03 s, and named at 2.95, 3.14 and 3.74.
+
+| share of a router's time | computes | sends and receives | waits for a core | sleeps | cores, in all | of them, the disk's and the log's threads | shed |
+|---|---|---|---|---|---|---|---|
+| at rest | 3.3% | 1.3% | 24% | 71% | 30.0 | 0.7 | 2.5% |
+| in the attacks | 3.0% | 1.2% | 29% | 67% | 29.3 | 2.3 | 24% |
+| in a flood, until 90% obey | 2.8% | 1.4% | 53% | 43% | 30.7 | 4.3 | 23% |
+
+**The tail is the larger part of most floods.** Nine in ten routers obey within 0.13 to 0.34 s, and the last within 0.25 to 1.14. The last was an edge in six floods of nine, and in all nine it waited for a core for 73 to 99% of that time.
 
 ## What lost, or showed nothing
 
