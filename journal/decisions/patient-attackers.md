@@ -69,3 +69,8 @@ The manual has these passages in shorter form, or not at all. They are as they s
 
 `healing` then failed on two seeds of four, its own among them. It cuts the mesh in two twice, two minutes apart, and one link crosses both cuts. A segment over that link was `unstable` after the second.
 So an outage is not counted if there are other ways to the segment's far end, and all of them failed too. Both seeds then hold. Attackers that sit on all of several ways gain what they had before the rule.
+
+## A busy segment after a pardon
+
+`test_one_rule.py` failed once in the gate, and in 4 of 6 runs on a quieter host. In each the pardoned router was back just before an interval ended, and its segments were `lossy` before their summaries proved anything.
+We think that the watchlist had those first few packets judged at once. So after a pardon it passes over a segment whose next interval is busy. Ten runs then passed, but none of them came back so early: the mend is not shown.
