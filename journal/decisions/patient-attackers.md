@@ -73,4 +73,4 @@ So an outage is not counted if there are other ways to the segment's far end, an
 ## A busy segment after a pardon
 
 `test_one_rule.py` failed once in the gate, and in 4 of 6 runs on a quieter host. In each the pardoned router was back just before an interval ended, and its segments were `lossy` before their summaries proved anything.
-We think that the watchlist had those first few packets judged at once. So after a pardon it passes over a segment whose next interval is busy. Ten runs then passed, but none of them came back so early: the mend is not shown.
+We guessed that the watchlist had those first few packets judged at once, and let it pass over a segment whose next interval is busy (ed6b08dd). That was wrong: 3 runs of 5 still failed so. It is taken back, and the cause is open.

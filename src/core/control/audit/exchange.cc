@@ -104,14 +104,11 @@ std::optional<Span> Exchange::due(const Segment& segment) const {
   const bool is_cut = spoilt != segment.entries.end() && spoilt->interval < std::min(span.end, segment.stalled_until);
   if (is_cut) span.end = spoilt->interval;
   const auto is_accused = [&](RouterId router) { return context_.ledger.excluded().is_in_accusation(router); };
-  // After a pardon, a busy segment's first packets are too few to prove anything, and a verdict would end its traffic.
-  const bool is_watched =
-      watchlist_.has(segment.route, segment.packets({span.first, span.end + 1}) < limits::kThinPackets);
-  const bool is_worth_it =
-      is_cut || span.end - span.first >= limits::kThinIntervals || !is_thin(segment, span) ||
-      is_in_trouble(segment, span) || std::ranges::any_of(segment.route, is_accused) ||
-      (!context_.links.overload().has(link::kLagging) &&
-       (span.first <= segment_counters_.counted_from() || is_using_up_its_allowance(segment, span) || is_watched));
+  const bool is_worth_it = is_cut || span.end - span.first >= limits::kThinIntervals || !is_thin(segment, span) ||
+                           is_in_trouble(segment, span) || std::ranges::any_of(segment.route, is_accused) ||
+                           (!context_.links.overload().has(link::kLagging) &&
+                            (span.first <= segment_counters_.counted_from() ||
+                             is_using_up_its_allowance(segment, span) || watchlist_.has(segment.route)));
   return is_worth_it ? std::optional(span) : std::nullopt;
 }
 

@@ -24,11 +24,10 @@ class Watchlist {
   }
 
   // A segment shows only what its inner routers drop.
-  bool has(const Route& segment, bool stays_thin) const {
+  bool has(const Route& segment) const {
     if (until_.empty()) return false;
     const auto is_pardoned = [&](RouterId router) { return until_.contains({router}); };
-    return until_.contains(start_of(segment)) ||
-           (stays_thin && std::any_of(segment.begin() + 1, segment.end() - 1, is_pardoned));
+    return until_.contains(start_of(segment)) || std::any_of(segment.begin() + 1, segment.end() - 1, is_pardoned);
   }
 
  private:
