@@ -73,6 +73,7 @@ Designs that were built and lost, or were not finished. Each lies beside the pag
 | [packet-pipeline-groups.patch](decisions/packet-pipeline-groups.patch) | c2bae4be |
 | [packet-pipeline-hashes.patch](decisions/packet-pipeline-hashes.patch) | aafb94ce |
 | [packet-pipeline-signatures.patch](decisions/packet-pipeline-signatures.patch) | aafb94ce |
+| [patient-attackers-one-summary.patch](decisions/patient-attackers-one-summary.patch) | 0d33c3a5 |
 | [planned-work-markers.patch](decisions/planned-work-markers.patch) | 000d5ff7 |
 | [rails-model.patch](decisions/rails-model.patch) | 4079fcbe |
 | [starved-routers.patch](decisions/starved-routers.patch) | 2deb9057 |

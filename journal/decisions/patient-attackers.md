@@ -73,4 +73,17 @@ So an outage is not counted if there are other ways to the segment's far end, an
 ## A busy segment after a pardon
 
 `test_one_rule.py` failed once in the gate, and in 4 of 6 runs on a quieter host. In each the pardoned router was back just before an interval ended, and its segments were `lossy` before their summaries proved anything.
-We guessed that the watchlist had those first few packets judged at once, and let it pass over a segment whose next interval is busy (ed6b08dd). That was wrong: 3 runs of 5 still failed so. It is taken back, and the cause is open.
+We guessed that the watchlist had those first few packets judged at once, and let it pass over a segment whose next interval is busy (ed6b08dd). That was wrong: 3 runs of 5 still failed so. It is taken back.
+
+The cause is older than that test. An interval is evidence only if the segment's sessions are 3 s older than it. So a router that returns in the last 3 s of an interval has two that are blind.
+Its lies in them gave `lossy`, and the traffic left before an interval that could convict it had any packets. The test's pardon follows a conviction, and quicker verdicts had moved it into those 3 s.
+The same wheel in the simulator, with pardons at 20 moments of an interval, showed it at once:
+
+| | runs with no second conviction |
+|---|---|
+| 0d33c3a5 | 11 of 20 |
+| [the two blind intervals share one summary](patient-attackers-one-summary.patch) | 22 of 140. A way that had traffic only at first, as its link came up sooner, was still `lossy` |
+| a contradiction in those intervals is a strike | 0 of 240 |
+
+The last is kept. It needs a pardon, and the third strike still brings `lossy`. The price: a router whose egress hides its lies is left up to 10 s later, and convicted 5 s later than where it was before.
+We did not make the intervals evidence, which would touch the proof of promise 1, nor keep transit off the router until they are over, which would slow every honest return.

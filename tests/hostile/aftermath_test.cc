@@ -55,5 +55,37 @@ TEST(ARouterThatDroppedEverything, IsInNoVerdictOnceItIsPardoned) {
   }
 }
 
+// Its accomplice reports nothing, so only summaries can name it, and that takes all three of its ways out.
+TEST(ARouterThatGoesOnAfterItsPardon, IsConvictedAgainWheneverInAnIntervalItReturns) {
+  Sketch map;
+  for (const char* side : {"a", "b", "c", "d", "e", "g"}) map.line({"hub", side}, "cost: 1, delay_ms: 1");
+  for (const char* side : {"d", "e", "g"}) map.line({side, "z"}, "cost: 1, delay_ms: 1");
+  map.line({"a", "b", "c", "d", "e", "g", "a"}, "cost: 20, delay_ms: 1");
+  std::array<std::string, 18> streams;
+  for (size_t flow = 0; flow < streams.size(); ++flow)
+    streams.at(flow) = fmt::format("{{name: s{}, from: {}, to: z, pps: 40}}", flow, "abc"[flow % 3]);
+  for (Duration pardon = 30s; pardon < 35s; pardon += 500ms) {
+    sim::Simulation run(map.scenario(static_cast<int>(pardon / 500ms),
+                                     fmt::format(R"(
+duration_s: 75
+protocol: {{k: 1, max_compromised: 2}}
+traffic: {{pps_per_router: 0, streams: [{}]}}
+events:
+  - {{at_s: 5, attack: {{routers: [z], action: none, also: [mute]}}}}
+  - {{at_s: 5, attack: {{routers: [hub], action: alter, rate: 0.2, cover: lie}}}}
+  - {{at_s: {}, pardon: [hub]}}
+  - {{at_s: {}, attack: {{routers: [hub], action: alter, rate: 0.2, cover: lie}}}})",
+                                                 fmt::join(streams, ", "), seconds(pardon), seconds(pardon + 300ms))));
+    const auto convictions_at = [&](Duration time) {
+      run.run_until(time);
+      const pb::Status status = run.router("a")->status(Router::Detail::kBrief);
+      return std::ranges::count(status.exclusions(), "convicted:hub", &pb::Exclusion::id);
+    };
+    ASSERT_EQ(convictions_at(29s), 1);
+    ASSERT_EQ(convictions_at(pardon + 1s), 0);
+    EXPECT_EQ(convictions_at(74s), 1) << "pardoned at " << seconds(pardon);
+  }
+}
+
 }  // namespace
 }  // namespace tallymesh::attack

@@ -29,6 +29,8 @@ class Accounts {
   // Whether a segment in use has lately had a link down at its turn. Only then does it matter by which segments reports
   // come.
   bool sees_outage() const { return context_.clock.now() < outage_seen_until_; }
+  // Whether its links are all up, and have been since then.
+  bool is_whole(const Route& route, Instant since = Instant::max()) const;
   // Copies into its closed entries what other parts would forget during an outage.
   void close(count::Segment& segment) const;
   // Settles the span by both ends' summaries of it, unless an inner router must first declare itself congested.
@@ -58,7 +60,6 @@ class Accounts {
   void age_since(count::Segment& segment, Instant since) const;
   void rest(count::Segment& segment, bool is_up);
   Duration time_to_rest(const count::Segment& segment, bool is_up) const;
-  bool is_whole(const Route& route, Instant since = Instant::max()) const;
   void age_recent(count::Segment& segment) const;
   void expect_late_news(count::Segment& segment) const;
   bool take_whole_outage_budget(count::Segment& segment) const;

@@ -35,6 +35,12 @@ bool had_capacity(const routing::Topology& topology, RouterId a, RouterId b, Ins
   return had_it(a, b) || had_it(b, a);
 }
 
+// The sessions that an interval's summaries cross must be older than this, or they are no evidence. The clock may have
+// been slewed back once between taking a packet and the link's coming up.
+MeshTime first_taken(Interval interval) {
+  return start_of(interval) - limits::kLongestLifetime - limits::kSlewPerPeriod;
+}
+
 bool is_asking(std::span<const Entry> entries) {
   return std::ranges::any_of(entries, [](const Entry& entry) { return entry.questions > 0 && !entry.is_settled; });
 }
@@ -180,11 +186,10 @@ bool Exchange::is_covered(const Summary& summary, size_t position) const {
   const Span span = span_of(summary);
   if (span.first >= span.end || span.end > segment_counters_.closed()) return false;
   if (summary.says.blind()) return true;
-  // The clock may have been slewed back once between taking a packet and the link's coming up.
-  const MeshTime first_taken = start_of(span.first) - limits::kLongestLifetime - limits::kSlewPerPeriod;
   const auto is_unbroken = [&](size_t place) {
     const link::Neighbor* link = context_.links.find(route[place]);
-    return link && link->came_up_before(first_taken) && link->peer_generation() == summary.generation(place);
+    return link && link->came_up_before(first_taken(span.first)) &&
+           link->peer_generation() == summary.generation(place);
   };
   return summary.generation(position) == context_.self.certificate.generation &&
          (position == 0 || is_unbroken(position - 1)) && (position + 1 == route.size() || is_unbroken(position + 1));
@@ -354,13 +359,22 @@ void Exchange::judge(Segment& segment, const Summary& theirs, const pb::Exchange
         (is_altered || is_grave(segment, span, ours, theirs.says, overflow_reports)) &&
         accounts_.excuse_stall(segment, span, stalled))
       return;
-    if (is_altered) {
+    if (is_counted && (is_altered || !can_both_be_true(ours, theirs.says)) && is_too_soon_for_proof(route, span)) {
+      accounts_.settle(segment, span, 1);  // a strike
+    } else if (is_altered) {
       accounts_.settle(segment, span, static_cast<int64_t>(segment.packets(span)));
     } else {
       accounts_.compare(segment, span, ours, theirs.says, overflow_reports);
     }
   }
   if (is_counted && their_sample.undated() > 0) accounts_.check_undated(segment, span, their_sample);
+}
+
+// A pardoned router returns by new sessions, so its first interval or two can be no evidence. If it goes on lying,
+// `lossy` for those would drive off the traffic that convicts it in the next. A third strike brings that all the same.
+bool Exchange::is_too_soon_for_proof(const Route& route, Span span) const {
+  return watchlist_.has_pardoned_router(route) &&
+         !accounts_.is_whole(route, context_.clock.instant_of_packet_time(first_taken(span.end - 1)));
 }
 
 // The far end vouches for the last link. Each link before it is the last of a shorter segment, and is vouched for

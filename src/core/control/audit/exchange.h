@@ -73,6 +73,7 @@ class Exchange {
   void send_message(const verdict::Summary& summary, size_t position);
 
   void judge(count::Segment& segment, const verdict::Summary& theirs, const pb::Exchange& message);
+  bool is_too_soon_for_proof(const Route& route, count::Span span) const;
   OverflowReports overflowed(const Route& route, const verdict::Summary& theirs, const pb::Exchange& message) const;
 
   control::Context& context_;

@@ -95,10 +95,6 @@ int64_t unexplained(const Entry& entry, Interval first, const pb::Summary::Count
                    of_guarantees - overflow_reports.beyond_guarantees, int64_t{0}});
 }
 
-bool can_both_be_true(const pb::Summary& ours, const pb::Summary& theirs) {
-  return verdict::is_subset(theirs.arrived(), ours.sent()) && verdict::is_subset(ours.arrived(), theirs.sent());
-}
-
 }  // namespace
 
 Judgement LossJudge::on_summaries(const pb::Summary& ours, const pb::Summary& theirs,
@@ -331,6 +327,10 @@ void LossJudge::count_losing_span(int64_t lost) {
   // Stalls that last are avoided too, but it shows when they end. To feign them gains less than to spare one interval.
   charge(shortage_.stalls_segment ? Offence::kSteadyLossInShortage : Offence::kSteadyLoss, std::nullopt,
          Shown::kByLasting);
+}
+
+bool can_both_be_true(const pb::Summary& ours, const pb::Summary& theirs) {
+  return verdict::is_subset(theirs.arrived(), ours.sent()) && verdict::is_subset(ours.arrived(), theirs.sent());
 }
 
 bool is_grave(Segment& segment, Span span, const pb::Summary& ours, const pb::Summary& theirs,

@@ -88,6 +88,9 @@ class LossJudge {
   Judgement judgement_;
 };
 
+// Even if they are no evidence.
+bool can_both_be_true(const pb::Summary& ours, const pb::Summary& theirs);
+
 // Whether the two summaries cannot both be true, or show a loss that would bring a verdict at once.
 bool is_grave(count::Segment& segment, count::Span span, const pb::Summary& ours, const pb::Summary& theirs,
               OverflowReports overflow_reports);

@@ -23,11 +23,13 @@ class Watchlist {
     std::erase_if(until_, [&](const auto& one) { return one.second < clock_.now(); });
   }
 
-  // A segment shows only what its inner routers drop.
   bool has(const Route& segment) const {
-    if (until_.empty()) return false;
+    return !until_.empty() && (until_.contains(start_of(segment)) || has_pardoned_router(segment));
+  }
+  // A segment shows only what its inner routers drop.
+  bool has_pardoned_router(const Route& segment) const {
     const auto is_pardoned = [&](RouterId router) { return until_.contains({router}); };
-    return until_.contains(start_of(segment)) || std::any_of(segment.begin() + 1, segment.end() - 1, is_pardoned);
+    return !until_.empty() && std::any_of(segment.begin() + 1, segment.end() - 1, is_pardoned);
   }
 
  private:
