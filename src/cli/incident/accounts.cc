@@ -65,9 +65,7 @@ bool Account::holds(const std::string& id) const {
   return status && std::ranges::count(status->exclusions(), id, &pb::Exclusion::id) > 0;
 }
 
-size_t Account::partition() const {
-  return status->mesh_routers() > 0 ? status->joined_routers() : status->reachable_routers();  // of an older release
-}
+size_t Account::partition() const { return status->joined_routers(); }
 
 Standing Scrutiny::standing(const std::string& id, const Keys& keys) const {
   const auto found = cases.find(id);
