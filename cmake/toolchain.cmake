@@ -41,7 +41,7 @@ if(TALLYMESH_SANITIZE STREQUAL "address,undefined" AND CMAKE_CXX_COMPILER_ID STR
   set(sanitized_library_options "SHELL:-mllvm -inline-threshold=600") # the checks make small functions look large
 
   # Off, undefined behaviour is an illegal instruction: the report has its line and stack, and the tests are quicker.
-  # Turn it on to have the kind of error and its values in words too.
+  # Turn it on to have the kind of error and its values in words too. See journal/decisions/gate.md.
   option(TALLYMESH_UB_MESSAGES "Describe undefined behaviour" OFF)
   if(NOT TALLYMESH_UB_MESSAGES)
     add_compile_options(-fsanitize-trap=undefined -fno-sanitize-trap=vptr)

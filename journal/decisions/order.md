@@ -49,6 +49,11 @@ receipt covers only what lies below its first gap, and of the rest says just tha
 already knew how to account for a packet that has no receipt, so the log, the witness and the forwarder did not change.
 It costs the sender its copy for one more round trip. And a held packet can be `unsure` at the sender and yet arrive, which was always allowed.
 
+## One DSCP for a link
+
+The setting `dscp` marks every datagram alike. Marks taken from the customers' packets would let some datagrams overtake others in the underlay, and those would only wait for the rest at the far end. That is argued, and was not built.
+The default is 0, as only the operator knows the underlay's classes. What a better class gains was not measured.
+
 ## Found on the way
 
 - `number - floor` travels as 16 bits. The window was checked when a frame was queued, but frames that wait in the fair

@@ -37,8 +37,9 @@ struct DaemonConfig {
   // journal/decisions/own-routes.md.
   bool split_routes = false;
   bool splits_routes() const { return split_routes || learn_routes; }
-  // While tallyd's routes to these are gone, their packets take the host's other routes, unencrypted. For all others
-  // they are discarded. Name only what may travel so. See journal/decisions/discard-routes.md.
+  // While tallyd's routes to these are gone, their packets take the host's other routes, and so still arrive. For all
+  // others they are discarded. Empty, because they then travel unencrypted and unaudited. Name those that may, and that
+  // must be reached while tallyd is stopped. See journal/decisions/discard-routes.md.
   std::vector<wire::Prefix> fallback_routes;
   // Where nothing that leaves the mesh may go. Left out: the devices whose subnet holds a neighbour.
   std::optional<std::vector<std::string>> underlay_devices;
@@ -70,8 +71,8 @@ struct DaemonConfig {
   size_t min_threads = 1;
   bool offloads = true;  // UDP's and the TUN device's, where the kernel has them
   // Of every datagram: a link keeps order, so one that overtook others would only wait for them. It gains the links a
-  // class of service in the underlay; that was not measured, and the journal has no entry on it. Off, because only the
-  // operator knows the underlay's classes. Set it if the links share wires that have some.
+  // class of service in the underlay; that was not measured. Off, because only the operator knows the underlay's
+  // classes. Set it if the links share wires that have some. See journal/decisions/order.md.
   int dscp = 0;
   std::string log_level = "info";
 
