@@ -1,11 +1,9 @@
 """A release with one more feature is rolled into a mesh of real routers, and out again, under traffic."""
 import subprocess
 
+from dropper import LINKS, convict_m, verified_evidence
 from namespaces import eventually, needs_root
 from plain_mesh import BIN, Mesh, Stream
-
-# Every way from a to z has a spare, and m has three neighbours to accuse it.
-LINKS = {"a-p": 1, "a-r": 2, "p-m": 1, "r-m": 1, "m-q": 1, "m-s": 1, "q-z": 1, "s-z": 2, "p-s": 5, "r-q": 5}
 
 
 def test_the_version_names_the_protocol_and_the_features():
@@ -72,15 +70,6 @@ def test_a_dropper_is_convicted_halfway_on_statements_that_old_routers_do_not_wh
         mesh.start()
         for name in "mq":
             replace(mesh, name, "tallyd-next")
-        eventually(lambda: "m" in mesh["a"].route_to(mesh["z"]), "traffic to use m")
-        with Stream(mesh["a"], mesh["z"]):
-            mesh["m"].ask("trial", drop_every=20)
-            for router in mesh:
-                eventually(lambda: "convicted:m" in router.excluded(), f"{router.name} to convict m", 60)
-        assert all("m" in verdict.split(":") for router in mesh for verdict in router.excluded())
+        convict_m(mesh)
         assert_all_was_understood(mesh)
-        subprocess.run([BIN / "tally", "evidence", "export", "--out", tmp_path, "--socket", "control.sock"],
-                       cwd=mesh["a"].folder, check=True)
-        evidence = tmp_path / "convicted_m.evidence"
-        assert b"from the next release" in evidence.read_bytes()
-        subprocess.run([BIN / "tally-verify", "--key", tmp_path / "operator.pub", evidence], check=True)
+        assert b"from the next release" in verified_evidence(mesh, "a", tmp_path)

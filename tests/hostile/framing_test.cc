@@ -63,11 +63,12 @@ void flicker(Scene& scene) {
 
 // Its neighbours see its links go down and up in one breath, and relay only the last word. So they see failures where
 // the routers behind them see only loss.
-TEST(AFlickererThatOnlyItsNeighboursSeeGoDown, IsStillTheOneExcluded) {
+// It drops 5%, flickers each second, and stops traces as `stop_traces` has it.
+void expect_flickerer_to_be_excluded(const std::function<void(RogueRun&)>& stop_traces) {
   RogueRun run("m3", {.duration_s = 24, .background_pps = 300});
   run.wait(kAttackTime);
   run.on_transit = [](Scene& scene, const wire::Packet&) { return !scene.dice.chance(0.05); };
-  run.on_control_in = [](const pb::Control& message) { return !message.has_trace(); };
+  stop_traces(run);
   for (int second = 0; second < 14; ++second) {
     run.act(flicker);
     run.wait(980ms);
@@ -77,20 +78,17 @@ TEST(AFlickererThatOnlyItsNeighboursSeeGoDown, IsStillTheOneExcluded) {
   EXPECT_THAT(outcome.verdicts(), testing::Contains("unstable:m2:m3:m4"));
 }
 
+TEST(AFlickererThatOnlyItsNeighboursSeeGoDown, IsStillTheOneExcluded) {
+  expect_flickerer_to_be_excluded(
+      [](RogueRun& run) { run.on_control_in = [](const pb::Control& message) { return !message.has_trace(); }; });
+}
+
 TEST(AFlickererThatPutsTheSilenceOnItsFarSide, IsStillTheOneExcluded) {
-  RogueRun run("m3", {.duration_s = 24, .background_pps = 300});
-  run.wait(kAttackTime);
-  run.on_transit = [](Scene& scene, const wire::Packet&) { return !scene.dice.chance(0.05); };
-  run.on_control_out = [](pb::Control& message) {
-    if (message.has_trace()) message.Clear();
-  };
-  for (int second = 0; second < 14; ++second) {
-    run.act(flicker);
-    run.wait(980ms);
-  }
-  const Outcome outcome = run.finish();
-  EXPECT_TRUE(outcome.keeps_the_promises());
-  EXPECT_THAT(outcome.verdicts(), testing::Contains("unstable:m2:m3:m4"));
+  expect_flickerer_to_be_excluded([](RogueRun& run) {
+    run.on_control_out = [](pb::Control& message) {
+      if (message.has_trace()) message.Clear();
+    };
+  });
 }
 
 TEST(AFlickererWhoseFarLinkIsDownJustWhileItsTestimonyIsJudged, IsStillTheOneExcluded) {
