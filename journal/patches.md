@@ -65,6 +65,7 @@ Designs that were built and lost, or were not finished. Each lies beside the pag
 | [lagging-judge.patch](decisions/lagging-judge.patch) | 16bf837b |
 | [large-meshes-stacks.patch](decisions/large-meshes-stacks.patch) | 308f83ec |
 | [line-rate-idle.patch](decisions/line-rate-idle.patch) | 2deb9057 |
+| [link-repair-benchmark.patch](decisions/link-repair-benchmark.patch) | 7bfe0710 |
 | [long-routes-spread-deadline.patch](decisions/long-routes-spread-deadline.patch) | 8a619ac1 |
 | [noc-stand-ins.patch](decisions/noc-stand-ins.patch) | eacf0751 |
 | [one-judge-merged-rules.patch](decisions/one-judge-merged-rules.patch) | 3fa9e009 |

@@ -5,7 +5,7 @@ that a sound link loses nothing, or allow each link some loss and ask only about
 
 Commit `10ae053`, which the next reverts, is the second. Frames are never sent again, and an ingress traces a route's
 losses only beyond 0.2% a link and six standard deviations, which independent losses would pass once in 10^9 windows.
-The route watch stays. `scripts/bench link-repair` runs both on GEANT in the simulator, with three seeds
+The route watch stays. [A benchmark](link-repair-benchmark.patch) runs both on GEANT in the simulator, with three seeds
 ([whole table](../runs/earlier-results/link-repair.md)).
 
 | wire loss | delivered: repair | allowance | false `lossy` verdicts: repair | allowance |
