@@ -86,4 +86,5 @@ The same wheel in the simulator, with pardons at 20 moments of an interval, show
 | a contradiction in those intervals is a strike | 0 of 240 |
 
 The last is kept. It needs a pardon, and the third strike still brings `lossy`. The price: a router whose egress hides its lies is left up to 10 s later, and convicted 5 s later than where it was before.
+A second reader broke its first form, which took a span of any length for one strike: by withholding openings and resetting a link, a pardoned router altered every packet for 30 s with no verdict. Only a single interval counts now, and `pardoned_test.cc` has that attack.
 We did not make the intervals evidence, which would touch the proof of promise 1, nor keep transit off the router until they are over, which would slow every honest return.

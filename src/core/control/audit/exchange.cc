@@ -372,9 +372,10 @@ void Exchange::judge(Segment& segment, const Summary& theirs, const pb::Exchange
 
 // A pardoned router returns by new sessions, so its first interval or two can be no evidence. If it goes on lying,
 // `lossy` for those would drive off the traffic that convicts it in the next. A third strike brings that all the same.
+// It can make a span longer by withholding openings, so only a single interval has this allowance.
 bool Exchange::is_too_soon_for_proof(const Route& route, Span span) const {
-  return watchlist_.has_pardoned_router(route) &&
-         !accounts_.is_whole(route, context_.clock.instant_of_packet_time(first_taken(span.end - 1)));
+  return span.end == span.first + 1 && watchlist_.has_pardoned_router(route) &&
+         !accounts_.is_whole(route, context_.clock.instant_of_packet_time(first_taken(span.first)));
 }
 
 // The far end vouches for the last link. Each link before it is the last of a shorter segment, and is vouched for
