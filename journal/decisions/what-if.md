@@ -5,7 +5,7 @@
 A planner who asked whether there is room if a router is convicted had to convert the mesh file by hand, and invent the demands.
 `tally whatif` should rank 640 routers in a minute, and give each link's load within 10 points of what then happens.
 
-**The second aim is met only where no link overflows.** Where steering has to spread the load, about one changed link in six is further off.
+**The second aim is met only where no link overflows.** Where steering has to spread the load, one changed link in four to seven is further off.
 
 ## The design
 
@@ -40,6 +40,10 @@ The two real drains of nl differed from each other by over 10 points on 5 links,
 
 Eight more drains, with the final model, one after another and 30 s apart: 79 of 575 changed links were missed by over 10, and the worst by 70. The fullest link's load was missed by 1 to 18 points, and by 1 in the one case with no room (333% for 332%).
 Some of those misses are of the drain before, from which the mesh had not come to rest. The last two drains of that run are left out: a tester overloaded the host.
+
+**A second run was worse.** Eight drains of `room-to-spare` (`--routers 8`), with only the default 15 s to settle, on three cores of a busy host: 118 of 504 changed links were missed by over 10, and the worst by 61. The fullest link's load was missed by 0 to 12 points, and by 54 in the one case with no room (178% for 232%).
+
+That run tried the guess that the misses come from the forecast's own copy of the rule to stay, split or probe. They do not. With the routers' own rule it missed those 118, and with its copy, asked a moment later, 116.
 
 ## What is left
 
