@@ -38,10 +38,12 @@ events: [{at_s: 20, pardon: [m2]}])"));
   run.on_control_in = [&](const pb::Control& message) {
     return !message.has_trace() && !(message.has_exchange() && (is_between(7s, 21s) || is_between(24500ms, 34s)));
   };
-  for (const auto& [at, neighbor] : {std::pair(16s, "m3"), std::pair(31s, "m1")}) {
+  const auto reset_link = [&](Duration at, const char* neighbor) {
     run.wait(start + at - run.now());
     run.act([&](Scene& scene) { scene.router.reset_link(id(neighbor)); });
-  }
+  };
+  reset_link(16s, "m3");
+  reset_link(31s, "m1");
   const auto verdicts = run.finish().verdicts();
   EXPECT_THAT(verdicts, testing::Contains(testing::HasSubstr("m2")));
 }
