@@ -68,6 +68,8 @@ def test_the_metrics_follow_the_conventions_and_hold_all_that_the_rules_use(lab)
     subprocess.run(["promtool", "check", "metrics"], input=text, check=True)
     used = set(re.findall(r"tallymesh_\w+", RULES.read_text()))
     assert used <= set(re.findall(r"^# TYPE (\w+)", text.decode(), re.M))
+    unsampled = used - set(re.findall(r"^\w+", text.decode(), re.M))
+    assert unsampled <= {"tallymesh_congested", "tallymesh_convicted"}
 
 
 def test_prometheus_scrapes_a_lab_and_the_alert_names_the_attacker(lab, prometheus):

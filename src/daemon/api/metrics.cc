@@ -291,14 +291,17 @@ void add_probes(Families& all, const std::vector<ProbedCircuit>& circuits) {
   const auto add = [&](const std::string& name, const std::string& help, auto value) {
     Family family(all, name, help);
     for (const ProbedCircuit& one : circuits) family.add(std::invoke(value, one), {{"neighbor", one.neighbor}});
+    if (circuits.empty()) family.add(0);  // so that the alerts' metrics are always there
   };
   add("tallymesh_probes_sent_total", "Link probes, in rounds that both ends have signed.", &ProbedCircuit::sent);
   add("tallymesh_probes_lost_total", "Those that the neighbour has missed.", &ProbedCircuit::lost);
   add("tallymesh_probe_rounds_void_total", "Rounds for which it gave no counts.", &ProbedCircuit::void_rounds);
-  Family losing(all, "tallymesh_probes_losing", "1 while probes to the neighbour keep being lost, at these hops.");
+  Family losing(all, "tallymesh_probes_losing",
+                "1 while probes to the neighbour keep being lost, at these hops; else 0.");
   for (const ProbedCircuit& one : circuits) {
     if (one.losing_at) losing.add(1, {{"neighbor", one.neighbor}, {"hops", *one.losing_at}});
   }
+  if (std::ranges::none_of(circuits, [](const auto& one) { return one.losing_at.has_value(); })) losing.add(0);
 }
 
 Families families_of(const std::optional<Snapshot>& snapshot) {
