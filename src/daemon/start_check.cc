@@ -14,6 +14,7 @@
 #include "daemon/service_user.h"
 #include "daemon/store/journal.h"
 #include "daemon/store/mark.h"
+#include "daemon/store/state_files.h"
 
 namespace tallymesh {
 namespace {
@@ -89,6 +90,7 @@ void require_device(const DaemonConfig& config) {
 
 void require_files(const DaemonConfig& config) {
   require_folder("state_dir", config.state_dir);
+  refuse_pipes_and_devices(config.state_dir, config.events);
   for (const std::string suffix : {"", "-wal", Journal::kSuffixes[0], Journal::kSuffixes[1]})
     require_writable("state_dir", config.state_dir / ("store.db" + suffix));
   require_writable("events", config.events);

@@ -77,7 +77,8 @@ std::string read_file(const std::filesystem::path& file, size_t most) {
 }
 
 std::string read_file_or_nothing(const std::filesystem::path& file, size_t most) try {
-  return read_file(file, most);
+  std::error_code error;
+  return std::filesystem::is_regular_file(file, error) ? read_file(file, most) : "";
 } catch (const BadInput&) {
   return "";
 }

@@ -144,7 +144,8 @@ void discard_until_started(const std::filesystem::path& config_file) {
   std::vector<std::filesystem::path> files{config_file};
   if (!is_fit_for_a_start(config_file)) {
     for (const std::filesystem::path& folder : likely_state_folders(config_file)) {
-      if (std::error_code ignored; exists(folder / kSavedDiscards, ignored)) files.push_back(folder / kSavedDiscards);
+      if (std::error_code ignored; is_regular_file(folder / kSavedDiscards, ignored))
+        files.push_back(folder / kSavedDiscards);
     }
   }
   std::exception_ptr first_failure;

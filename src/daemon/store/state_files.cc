@@ -8,6 +8,21 @@
 
 namespace tallymesh {
 
+void refuse_pipes_and_devices(const std::filesystem::path& folder, const std::filesystem::path& events) {
+  namespace fs = std::filesystem;
+  constexpr int kDeepest = 3;  // mesh-KEY/probes/to-NAME/FILE
+  constexpr auto kOptions =
+      fs::directory_options::follow_directory_symlink | fs::directory_options::skip_permission_denied;
+  std::error_code error;
+  for (fs::recursive_directory_iterator at(folder, kOptions, error), end; at != end; at.increment(error)) {
+    if (at.depth() == kDeepest) at.disable_recursion_pending();
+    if (!at->is_other(error) || at->is_socket(error)) continue;
+    if (fs::weakly_canonical(at->path(), error) == fs::weakly_canonical(events, error)) continue;
+    throw std::runtime_error("cannot use " + at->path().string() + " in the state folder: it is " +
+                             (at->is_fifo(error) ? "a named pipe" : "a device") + ", and not a file; remove it");
+  }
+}
+
 bool has_free(const std::filesystem::path& folder, uintmax_t bytes) {
   std::error_code error;
   return std::filesystem::space(folder, error).available >= bytes && !error;

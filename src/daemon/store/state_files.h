@@ -10,6 +10,10 @@ namespace tallymesh {
 // Counts and copies leave so much of the disk free.
 inline constexpr uintmax_t kRoomForTheLedger = 64 << 20;
 
+// Throws std::runtime_error if a named pipe or a device lies anywhere in the state folder: to open or read one may
+// never end. Only the file of events may be one, as a thread of its own writes that.
+void refuse_pipes_and_devices(const std::filesystem::path& folder, const std::filesystem::path& events);
+
 bool has_free(const std::filesystem::path& folder, uintmax_t bytes);
 
 // In the order of their names.
