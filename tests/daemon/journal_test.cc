@@ -117,6 +117,26 @@ TEST_F(AStoresJournal, IsMissedIfBothFilesHaveLostAConfirmedCommit) {
   EXPECT_EQ(after_crash(remove_both).damage, "it has lost commits");
 }
 
+// Release 0.3.0 does not read it. After a loss of power the count may be that of before the last commit.
+TEST_F(AStoresJournal, HoldsNoBlameThatAStartWithoutItLacks) {
+  const std::string first_count = read_file(folder_ / "commits").substr(0, 21);
+  write_some_ahead();
+  for (const bool is_count_behind : {false, true}) {
+    Found found = after_crash([&](const auto& copy) {
+      for (const size_t which : {0, 1}) std::filesystem::remove(journal(copy, which));
+      if (is_count_behind) write_file(copy / "commits", read_file(copy / "commits").replace(0, 21, first_count));
+    });
+    EXPECT_EQ(found.entries["accusation/1.1/2.1"], "earlier");
+    EXPECT_EQ(found.entries["finding/1.1/x"], std::string(9000, 'B'));
+  }
+}
+
+TEST_F(AStoresJournal, TakesNoBlameWhoseSpareCopyWouldNeedASyncOfItsOwn) {
+  std::filesystem::resize_file(folder_ / "commits", 100);
+  EXPECT_FALSE(database_->write_ahead({{"finding/1.1/x", std::string(9000, 'x')}}));
+  EXPECT_TRUE(database_->write_ahead({{"slot/1", "1"}}));
+}
+
 TEST_F(AStoresJournal, TakesNoUnfinishedCommitForDamage) {
   const Entries before = database_->entries();
   const std::string count = read_file(folder_ / "commits");

@@ -26,6 +26,10 @@ Descriptor open_count(const std::filesystem::path& file) {
   return Descriptor(::open(file.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0644));
 }
 
+bool write_whole(const Descriptor& out, std::string_view bytes, off_t offset) {
+  return out && ::pwrite(out.get(), bytes.data(), bytes.size(), offset) == std::ssize(bytes);
+}
+
 }  // namespace
 
 // It stands twice, so that damage to this file does not pass for a count.
@@ -57,12 +61,28 @@ bool CommitCount::holds_just(const Entries& spares) const {
 
 void CommitCount::create() const { open_count(file_); }
 
+std::string CommitCount::text_of(uint32_t commits, const Entries& spares) {
+  if (spares_text_.empty() || spares != spares_) spares_text_ = text_of_spares(spares_ = spares);
+  return fmt::format("{0:10} {0:10}\n{1}", commits, spares_text_);
+}
+
 // In place, so that the count needs no room on the disk and no sync of the folder.
 bool CommitCount::write(uint32_t commits, const Entries& spares) {
-  if (spares_text_.empty() || spares != spares_) spares_text_ = text_of_spares(spares_ = spares);
-  const std::string text = fmt::format("{0:10} {0:10}\n{1}", commits, spares_text_);
+  return write_whole(open_count(file_), text_of(commits, spares), 0);
+}
+
+void CommitCount::reserve(size_t bytes) const {
   const Descriptor out = open_count(file_);
-  return out && ::pwrite(out.get(), text.data(), text.size(), 0) == std::ssize(text);
+  const off_t size = ::lseek(out.get(), 0, SEEK_END);
+  if (size >= 0 && std::cmp_less(size, bytes) && write_whole(out, std::string(bytes - size, '\0'), size)) sync();
+}
+
+bool CommitCount::write_out(uint32_t commits, const Entries& spares) {
+  constexpr unsigned kAndWait = SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER;
+  const std::string text = text_of(commits, spares);
+  const Descriptor out = open_count(file_);
+  return ::lseek(out.get(), 0, SEEK_END) >= std::ssize(text) && write_whole(out, text, 0) &&
+         ::sync_file_range(out.get(), 0, 0, kAndWait) == 0;
 }
 
 bool CommitCount::sync() const {

@@ -99,6 +99,12 @@ bool holds_blame(const Entries& changes) {
   return std::ranges::any_of(changes, [](const auto& one) { return never_ends(one.first) && !one.second.empty(); });
 }
 
+void copy_blame(Entries& spares, const Entries& changes) {
+  for (const auto& [key, value] : changes) {
+    if (never_ends(key)) value.empty() ? void(spares.erase(key)) : void(spares[key] = value);
+  }
+}
+
 // An empty value stays, as the change that erases.
 void overlay(Entries& earlier, const Entries& later) {
   for (const auto& [key, value] : later) earlier[key] = value;
@@ -237,6 +243,9 @@ bool Database::write_ahead(const Entries& changes) {
   if (!journal_ || !has_free(folder_, kLeastRoom)) return false;
   const std::string blocks = Journal::blocks_of({run_, progress_.commits + 1}, changes);
   if (!journal_->has_room_for(blocks)) return false;
+  // Whoever opens the store without its journal, as an earlier release does, must still find all blame.
+  copy_blame(spares_, changes);
+  if (holds_blame(changes) && !count_.write_out(progress_.commits, spares_)) return false;
   next_commit();
   has_failed_ = true;
   journal_->append(blocks);
@@ -248,7 +257,9 @@ bool Database::write_ahead(const Entries& changes) {
 }
 
 void Database::prepare_journal() try {
-  if (!journal_ && connection_ && ahead_.empty() && has_free(folder_, kLeastRoom)) journal_.emplace(file_);
+  if (journal_ || !connection_ || !ahead_.empty() || !has_free(folder_, kLeastRoom)) return;
+  count_.reserve(Journal::kBytes);
+  journal_.emplace(file_);
 } catch (const std::runtime_error&) {
   return;  // write() will do, or show the fault
 }
@@ -279,9 +290,7 @@ Progress Database::next_commit() {
 // same time as the log, until a write that tidies and brings no more. The result says whether the log may stay as it
 // is.
 std::future<bool> Database::keep_spares(const Entries& changes, bool may_wait) {
-  for (const auto& [key, value] : changes) {
-    if (never_ends(key)) value.empty() ? void(spares_.erase(key)) : void(spares_[key] = value);
-  }
+  copy_blame(spares_, changes);
   size_t bytes = 0;
   for (const auto& [key, value] : spares_) bytes += value.size();
   const bool may_stay =

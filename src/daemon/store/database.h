@@ -41,7 +41,7 @@ class Database {
   // The same at the cost of one sync, in the journal, from which the next write() takes it. False if that cannot be
   // used just now, and nothing was done.
   bool write_ahead(const Entries& changes);
-  // After a write(), when nothing waits for the disk. It takes three syncs, if the journal is not yet usable.
+  // After a write(), when nothing waits for the disk. It takes up to four syncs, if the journal is not yet usable.
   void prepare_journal();
   // write() leaves this out, since a record waits for it at every hop. See CommitCount.
   void sync_count() const { count_.sync(); }
@@ -73,7 +73,7 @@ class Database {
   Entries entries_;  // kept so that a file that is damaged or deleted under a running router loses nothing
   std::optional<Journal> journal_;
   Entries ahead_;   // the changes that only the journal has
-  Entries spares_;  // the blame that may be only in the log
+  Entries spares_;  // the blame that may be only in the log or the journal
   std::string damage_;
   bool has_failed_ = false;      // the last write
   asio::thread_pool syncer_{1};  // of the spare copies

@@ -17,7 +17,7 @@ namespace {
 constexpr size_t kJournalBlock = 4096;
 constexpr char kBegins = 'B';
 constexpr char kGoesOn = '+';
-constexpr size_t kJournalBytes = 32 * kJournalBlock;  // some ten convictions
+static_assert(Journal::kBytes % kJournalBlock == 0);
 
 void put_sized(Buffer& out, std::string_view text) {
   put(out, static_cast<uint32_t>(text.size()));
@@ -86,13 +86,13 @@ std::vector<Journal::Commit> Journal::commits_after(Progress base, std::span<con
 }
 
 Journal::Journal(const std::filesystem::path& database) {
-  const std::string zeros(kJournalBytes, '\0');
+  const std::string zeros(kBytes, '\0');
   for (size_t index = 0; File & file : files_) {
     file.path = database.string() + kSuffixes.at(index++);
     const std::string what = "open " + file.path.string();
     file.descriptor = Descriptor(checked(::open(file.path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0644), what));
     write_at(file.descriptor, zeros, 0);
-    checked(::ftruncate(file.descriptor.get(), kJournalBytes), what);
+    checked(::ftruncate(file.descriptor.get(), kBytes), what);
     sync_journal(file.descriptor);
     struct stat status = {};
     checked(::fstat(file.descriptor.get(), &status), what);
@@ -105,11 +105,11 @@ Journal::Journal(const std::filesystem::path& database) {
 bool Journal::has_same_files() const {
   return std::ranges::all_of(files_, [](const File& file) {
     struct stat status = {};
-    return ::stat(file.path.c_str(), &status) == 0 && status.st_ino == file.inode && status.st_size == kJournalBytes;
+    return ::stat(file.path.c_str(), &status) == 0 && status.st_ino == file.inode && status.st_size == kBytes;
   });
 }
 
-bool Journal::has_room_for(std::string_view blocks) const { return end_ + blocks.size() <= kJournalBytes; }
+bool Journal::has_room_for(std::string_view blocks) const { return end_ + blocks.size() <= kBytes; }
 
 // The sync makes the second file durable. It also flushes the disk's cache, which has the first file's blocks by then.
 // Only where a file system moves the blocks that it changes, as Btrfs does, must those wait for its next commit.

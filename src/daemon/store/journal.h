@@ -19,6 +19,7 @@ class Journal {
  public:
   // After the name of SQLite's file.
   static constexpr std::array kSuffixes = {"-ahead-1", "-ahead-2"};
+  static constexpr size_t kBytes = 128 << 10;  // of each: some ten convictions
 
   struct Commit {
     Progress progress;
