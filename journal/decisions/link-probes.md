@@ -80,7 +80,7 @@ Harrowgate sends no probe. What its links' figures cost was not timed.
 ## What is left
 
 - Boxes that balance by packet, or answer from changing addresses, keep every path unknown. The alarm then names no hop.
-- A path is checked about every three minutes. Loss on a port that has just moved is laid to its old hops until any check sees a change.
+- A port that leaves its path and returns between two traces is not seen to have moved. Nor is one that moves to a silent box which drops everything. See [the bug](../bugs/fixed/probes-name-a-hop-that-was-left.md), whose fix also changed the times above.
 - Rounds are pushed out by age alone, so a case must be exported within about ten days. The folder of a removed neighbour stays.
 - At one router, `tally trace` lacks the figures of distant links. A signed query along the path could fetch them.
 - Nobody but its author has tried to break it.

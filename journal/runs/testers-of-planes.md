@@ -47,5 +47,7 @@ No correct router was blamed, and none crashed.
 
 ## Since then
 
+These are mended too: [the sound hop](../bugs/fixed/probes-name-a-hop-that-was-left.md), [the way back after a crash](../bugs/fixed/way-back-loses-a-conviction.md) and [the pipe](../bugs/fixed/pipe-hangs-a-start.md).
+
 The verdicts that waited behind certificates are mended. Advertisements used to wait behind the ledger for room on the link, and a neighbour that held its backlog back left that room to them.
 It now holds both back. The tester's run then took 19.4 s in place of 36.6, and no seals differed where seven had. `IsSentThemAheadOfTheMap` fails without the mend.

@@ -45,6 +45,12 @@ std::string finding_text(const probe::Finding& finding) {
   if (finding.all.lost == 0) return text;
   text += fmt::format(" {} of {} ports lost some.", finding.losing_ports, finding.ports);
   for (const probe::Cause& cause : finding.causes) text += cause_text(cause);
+  if (finding.awaiting_a_trace > 0) {
+    text += fmt::format(
+        " {} of the lost are laid to no hop: their ports may have moved, and too few have been traced since.",
+        finding.awaiting_a_trace);
+    if (finding.causes.empty()) return text;
+  }
   if (!finding.causes.empty())
     return text + fmt::format(" Of {} others on known paths, {} were.", finding.rest.sent, finding.rest.lost);
   if (finding.common_hops.empty()) return text + " No hop stands out.";

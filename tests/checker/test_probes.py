@@ -15,7 +15,7 @@ def round_of(number: int, sender: Router = A, receiver: Router = B, **changes: A
     fields = {"router": sender.id, "generation": sender.generation, "neighbor": receiver.id, "ticket": number,
               "from_ms": 10_000 * number, "lasted_ms": 10_000, "first": 8 * number, "probes": 8, "unsent": b"\x10",
               "ports": [4001, 4002], "sizes": [64, 1400], "dscps": [0, 46], "destination": "192.0.2.2:7475",
-              "hops": BOXES, "paths": [b"\1", b"\2\0"], "path_of_port": [1, 2]}
+              "hops": BOXES, "paths": [b"\1", b"\2\0"], "path_of_port": [1, 2], "traced_s_ago": [5, 5]}
     sent = sign(pb.ProbesSent(**fields | changes), sender.key)
     arrived = pb.ProbesArrived(
         router=receiver.id, generation=receiver.generation, after=sha256(sent.body).digest(), missing=b"\x14")
@@ -36,7 +36,15 @@ def test_the_counts_are_added_up_by_port_size_dscp_and_hop() -> None:
         "1 of 2 source ports lost some.",
         "Lost, by bytes of UDP payload: 64: 0 of 6 (0.00%); 1400: 2 of 8 (25.00%).",
         "Lost, by DSCP: 0: 2 of 8 (25.00%); 46: 0 of 6 (0.00%).",
-        "By a's traces, 2 of 6 (33.33%) were lost on paths across 172.16.1.2, and 0 of 8 (0.00%) on the others."]
+        "By a's traces, 1 of 3 (33.33%) were lost on paths across 172.16.1.2, and 0 of 4 (0.00%) on the others.",
+        "On paths that a had not traced both before and after, 1 of 7 (14.29%) were lost."]
+
+
+@pytest.mark.parametrize("later", [{"traced_s_ago": [15, 5]}, {"traced_s_ago": []}, {"path_of_port": [2, 2]}],
+                         ids=["not traced again", "no word of that", "moved"])
+def test_no_loss_is_laid_to_a_hop_that_its_port_may_have_left(later: dict[str, Any]) -> None:
+    finding = check_probes(file_of(round_of(0), round_of(1, **later)), OPERATOR_KEY)
+    assert "172.16" not in " ".join(finding.facts)
 
 
 def test_rounds_that_were_taken_out_are_told_of() -> None:

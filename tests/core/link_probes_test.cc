@@ -119,6 +119,36 @@ TEST(ABox, IsNamedAgainOnceThePortsHaveMovedToOtherPaths) {
   EXPECT_TRUE(faulty.await_alarm());
 }
 
+TEST(ABox, ToWhichPortsMoveIsNamedAndNeverAHopThatTheyHaveLeft) {
+  for (const size_t ports : {2, 64}) {
+    for_each_box([&](FaultyBox& faulty) {
+      faulty.drop([&](const Passing&) { return faulty.way.chance(0.3); });
+      faulty.way.run(2min);
+      const std::vector<Hop> addresses = faulty.way.addresses_of(faulty.stage, faulty.box);
+      faulty.way.move_ports_to(faulty.stage, faulty.box, ports);
+      faulty.way.run(4min, [&](const Finding& finding) {
+        for (const Cause& cause : finding.causes)
+          EXPECT_THAT(cause.hops, testing::Contains(testing::AnyOfArray(addresses))) << ports;
+        return testing::Test::HasFailure();
+      });
+      EXPECT_THAT(faulty.way.finding().hops(), testing::IsSupersetOf(addresses));
+    });
+  }
+}
+
+TEST(ABox, ThatNeverAnswersLeavesNoLossAtTheHopThatPortsHaveLeftForIt) {
+  FaultyBox faulty(0, Layout::kFourApart);
+  faulty.way.run(2min);
+  const std::vector<Hop> sound = faulty.way.addresses_of(0, 0);
+  faulty.way.answers = [](size_t stage, size_t box) { return stage != 0 || box != 0; };  // as if another took its place
+  faulty.drop([&](const Passing&) { return faulty.way.chance(0.05); });
+  faulty.way.run(8min, [&](const Finding& finding) {
+    EXPECT_THAT(finding.hops(), testing::Not(testing::Contains(sound.at(0))));
+    return false;
+  });
+  EXPECT_THAT(faulty.way.finding().hops(), testing::Contains(Hop{.silent_at = 1}));
+}
+
 TEST(LinkProbes, NameNothingInAnHourWithRationedIcmpAndStrayLosses) {
   ProbedWay way(1, Layout::kTwoByTwo, kThinBps);
   way.drops = [&](const Passing&) { return way.chance(0.0001); };

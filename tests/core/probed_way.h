@@ -41,6 +41,16 @@ class ProbedWay {
   void rehash() {
     for (uint8_t& path : path_of_port_) path = random_() % 4;
   }
+  // Up to so many ports of one path that avoids that box move to one that crosses it.
+  void move_ports_to(size_t stage, size_t box, size_t ports) {
+    uint8_t to = 0;
+    while (box_on(to, stage) != box) ++to;
+    for (size_t port = 0; port < terms_.plan.source_ports && ports > 0; ++port) {
+      if (path_of_port_.at(port) != (to ^ 3)) continue;
+      path_of_port_.at(port) = to;
+      --ports;
+    }
+  }
   bool chance(double probability) { return static_cast<double>(random_()) < probability * 0x1p64; }
 
   // Calls `on_finding` after each round, and stops if that returns true.

@@ -110,9 +110,26 @@ def probes_of(one: Round) -> Iterator[tuple[int, int, bool]]:
             yield port, (turn + port) % kinds, bool(missing >> probe & 1)
 
 
+def confirmed_paths(rounds: list[Round]) -> Iterator[tuple[Round, dict[int, tuple[str, ...]]]]:
+    """The last round first, with the path of each port's index that a trace after its end has found again."""
+    later: dict[int, tuple[tuple[str, ...], int]] = {}  # by the port's number: its next path, and the last trace of that
+    for one in reversed(rounds):
+        ended, paths = one.sent.from_ms + one.sent.lasted_ms, {}
+        for port, number in enumerate(one.sent.ports):
+            if (path := path_of(one.sent, port)) is None:
+                continue
+            traced = later[number][1] if number in later and later[number][0] == path else 0
+            if traced > ended:
+                paths[port] = path
+            if port < len(one.sent.traced_s_ago):
+                traced = max(traced, ended - 1000 * one.sent.traced_s_ago[port])
+            later[number] = path, traced
+        yield one, paths
+
+
 def tallies_of(rounds: list[Round]) -> dict[str, Tally]:
     tallies: dict[str, Tally] = collections.defaultdict(Tally)
-    for one in rounds:
+    for one, paths in confirmed_paths(rounds):
         by_port, by_kind = Tally(), Tally()
         for port, kind, is_lost in probes_of(one):
             by_port.add(port, 1, is_lost)
@@ -122,7 +139,7 @@ def tallies_of(rounds: list[Round]) -> dict[str, Tally]:
             for name, key in (("all", None), ("size", one.sent.sizes[size]), ("dscp", one.sent.dscps[dscp])):
                 tallies[name].add(key, by_kind.sent[kind], by_kind.lost[kind])
         for port in by_port.sent:
-            path = path_of(one.sent, port)
+            path = paths.get(port)
             hops = [("hop", hop) for hop in set(path or ())]
             for name, key in [("port", one.sent.ports[port]), ("traced", path is not None), *hops]:
                 tallies[name].add(key, by_port.sent[port], by_port.lost[port])
@@ -144,7 +161,7 @@ def hop_facts(sender: str, tallies: dict[str, Tally]) -> Iterator[str]:
         yield (f"By {sender}'s traces, {hops.text(hop)} were lost on paths across {hop}, and {others.text(None)} on "
                "the others.")
     if traced.sent[False]:
-        yield f"On paths that {sender} had not traced, {traced.text(False)} were lost."
+        yield f"On paths that {sender} had not traced both before and after, {traced.text(False)} were lost."
 
 
 def loss_facts(sender: str, tallies: dict[str, Tally]) -> Iterator[str]:

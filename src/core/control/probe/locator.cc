@@ -4,6 +4,8 @@
 #include <map>
 #include <set>
 
+#include "control/probe/path_history.h"
+
 namespace tallymesh::probe {
 namespace {
 
@@ -67,19 +69,23 @@ std::vector<Filter> filters_for(const std::vector<Cell>& cells) {
   return filters;
 }
 
-Table table_of(const std::vector<const Round*>& rounds) {
+// Of those that are `chosen`.
+Table table_of(std::span<const Round> rounds, const std::vector<const Round*>& chosen) {
   Table table;
+  const auto history = path_history(rounds);
   std::map<Path, std::map<std::pair<uint32_t, uint32_t>, Count>> by_path;
-  for (const Round* round : rounds) {
+  for (const Round* round : chosen) {
     const pb::ProbesSent& sent = round->sent;
+    const std::vector<PathIs>& paths = history[round - rounds.data()];
     std::vector<decltype(by_path)::mapped_type*> of_port;
     for (int port = 0; port < sent.ports_size(); ++port) {
       const std::optional<Path> path = path_of(sent, port);
-      of_port.push_back(path ? &by_path[*path] : nullptr);
+      of_port.push_back(path && paths[port] != PathIs::kUnknown ? &by_path[*path] : nullptr);
     }
     for (uint32_t probe = 0; probe < sent.probes(); ++probe) {
       const Shape shape = shape_of(sent, probe);
-      const Count one{round->has_left(probe), round->is_lost(probe)};
+      const bool is_lost = round->is_lost(probe);
+      const Count one{round->has_left(probe), is_lost, is_lost && paths[shape.port] == PathIs::kConfirmed};
       table.all += one;
       const std::pair kind(sent.sizes(static_cast<int>(shape.size)), sent.dscps(static_cast<int>(shape.dscp)));
       if (of_port[shape.port]) (*of_port[shape.port])[kind] += one;
@@ -248,6 +254,9 @@ void add_causes(Table table, Finding& finding) {
       finding.causes[first + place].count = take_out(table, table.cells, members[place]);
   }
   finding.rest = count_of(table, table.cells, {});
+  const auto is_unconfirmed = [](const Cause& cause) { return !cause.count.is_mostly_confirmed(); };
+  for (const Cause& cause : finding.causes) finding.awaiting_a_trace += is_unconfirmed(cause) ? cause.count.lost : 0;
+  std::erase_if(finding.causes, is_unconfirmed);
 }
 
 // Only the last round shows how many paths are known by now.
@@ -256,6 +265,9 @@ void add_common_hops(const Table& table, const Round& last, Finding& finding) {
   for (const auto& [hop, cells] : table.crossing) {
     if (hop && cells.size() == table.cells.size()) finding.common_hops.push_back(*hop);
   }
+  if (finding.common_hops.empty() || finding.rest.is_mostly_confirmed()) return;
+  finding.common_hops.clear();
+  finding.awaiting_a_trace = finding.rest.lost;
 }
 
 }  // namespace
@@ -271,9 +283,9 @@ Finding locate(std::span<const Round> rounds) {
   count_ports(rounds, finding);
   if (finding.all.lost == 0) return finding;
   const std::vector<const Round*> steady = without_an_outage(rounds);
-  const Table table = table_of(steady);
+  const Table table = table_of(rounds, steady);
   add_causes(table, finding);
-  if (finding.causes.empty()) add_common_hops(table, rounds.back(), finding);
+  if (finding.causes.empty() && finding.awaiting_a_trace == 0) add_common_hops(table, rounds.back(), finding);
   const auto is_grave = [](const Cause& cause) { return cause.count.ratio() >= kAlarmRatio; };
   const auto losing_rounds = std::ranges::count_if(steady, [](const Round* round) { return round->lost() > 0; });
   finding.is_lasting = std::cmp_greater(losing_rounds, kOutageRounds) &&

@@ -1,7 +1,7 @@
 // Finds the smallest set of hops, sizes and DSCPs that explains which probes were lost. A set is weighed by how much
 // likelier it makes the losses than one rate for all, less a price for each member. So it is named only on far more
-// than chance, and with every other hop that would explain the loss nearly as well. See
-// journal/decisions/link-probes.md.
+// than chance, and with every other hop that would explain the loss nearly as well. And most of that loss must
+// lie before a trace that found the same paths again. See journal/decisions/link-probes.md.
 #pragma once
 
 #include <span>
@@ -16,10 +16,16 @@ inline constexpr Duration kAlarmWindow = 5min;
 struct Count {
   uint64_t sent = 0;
   uint64_t lost = 0;
+  uint64_t confirmed = 0;  // of the lost, those whose path a later trace has found again
 
+  bool is_mostly_confirmed() const { return 2 * confirmed > lost; }
   double ratio() const { return sent == 0 ? 0 : static_cast<double>(lost) / static_cast<double>(sent); }
-  Count operator+(const Count& other) const { return {sent + other.sent, lost + other.lost}; }
-  Count operator-(const Count& other) const { return {sent - other.sent, lost - other.lost}; }
+  Count operator+(const Count& other) const {
+    return {sent + other.sent, lost + other.lost, confirmed + other.confirmed};
+  }
+  Count operator-(const Count& other) const {
+    return {sent - other.sent, lost - other.lost, confirmed - other.confirmed};
+  }
   Count& operator+=(const Count& other) { return *this = *this + other; }
 };
 
@@ -48,6 +54,8 @@ struct Finding {
   size_t losing_ports = 0;
   std::vector<Cause> causes;
   Count rest;  // on known paths, and touched by none of them
+  // Lost on paths that would be named, but which their ports may have left.
+  uint64_t awaiting_a_trace = 0;
   // Without a cause, and if nearly all paths are known: the hops that all of them cross.
   std::vector<Hop> common_hops;
   bool is_lasting = false;  // the loss is no single outage, and is enough for an alarm
@@ -56,6 +64,7 @@ struct Finding {
   std::vector<Hop> hops() const;
 };
 
+// The rounds are in the order of time.
 Finding locate(std::span<const Round> rounds);
 
 }  // namespace tallymesh::probe

@@ -39,7 +39,7 @@ Sender::Sender(Channel& channel, Terms terms)
       pps_(affordable_pps(terms_)),
       probes_(paced_at(pps_)),
       bytes_(bytes_per_second(terms_), 1 + bytes_per_second(terms_)),
-      searches_(paced_at(std::max(pps_ / 5, 8.0))),
+      traces_(paced_at(std::max(pps_ / 5, 8.0))),
       tracer_(terms_.plan.source_ports),
       trace_tickets_(terms_.plan.source_ports),
       opening_(channel.random()) {}
@@ -68,6 +68,7 @@ void Sender::begin_round(Instant now, MeshTime time, uint64_t ticket) {
   if (round_) return;
   opening_ = channel_.random();
   round_began_ = now;
+  first_paths_ = tracer_.paths();
   pb::ProbesSent& round = round_.emplace();
   round.set_router(number(channel_.ends.own.id));
   round.set_generation(channel_.ends.own.generation);
@@ -99,12 +100,19 @@ void Sender::send_probes(Instant now, pb::ProbesSent& round) {
 
 void Sender::end_round(Instant now, pb::ProbesSent round) {
   next_first_ += round.probes();
-  set_paths(round, tracer_.paths());
+  std::vector<std::optional<Path>> paths = tracer_.paths();
+  const Instant end = round_began_ + round.lasted_ms() * 1ms;
+  for (size_t port = 0; port < paths.size(); ++port) {
+    if (paths[port] != first_paths_[port]) paths[port].reset();
+    const auto ago = std::chrono::ceil<std::chrono::seconds>(end - tracer_.traced(port));
+    round.add_traced_s_ago(paths[port] ? std::max<int64_t>(ago.count(), 0) : 0);
+  }
+  set_paths(round, paths);
   unanswered_.push_back({round.ticket(), wire::sign(round, channel_.key), now + kLatestProbe});
 }
 
 void Sender::trace(Instant now) {
-  if (!bytes_.has_room(now) || !(tracer_.has_every_path() ? checks_.due(now) : searches_.take(now))) return;
+  if (!bytes_.has_room(now) || !traces_.take(now)) return;
   const auto question = tracer_.next(now);
   if (!question) return;
   const uint64_t ticket = trace_tickets_[question->port] = channel_.random();
@@ -137,7 +145,11 @@ void Sender::on_answer(const wire::LinkProbe& word) {
   *both.mutable_arrived() = *answer;
   unanswered_.erase(waiting);
   auto round = Round::open(both, channel_.ends.own, channel_.ends.neighbor);
-  round ? channel_.outlet.on_round(both, std::move(*round)) : void(++void_rounds_);
+  if (!round) return void(++void_rounds_);
+  for (uint32_t probe = 0; probe < round->sent.probes(); ++probe) {
+    if (round->is_lost(probe)) tracer_.on_loss(shape_of(round->sent, probe).port);
+  }
+  channel_.outlet.on_round(both, std::move(*round));
 }
 
 }  // namespace tallymesh::probe

@@ -54,14 +54,14 @@ class Sender {
   double pps_;
   TokenBucket probes_;
   TokenBucket bytes_;
-  TokenBucket searches_;
-  Ticker checks_{1s};
+  TokenBucket traces_;
   Ticker openings_{500ms};
   HopTracer tracer_;
   std::vector<uint64_t> trace_tickets_;  // by port, of its last trace
   uint64_t opening_;
   std::optional<pb::ProbesSent> round_;
   Instant round_began_{};
+  std::vector<std::optional<Path>> first_paths_;  // as the round began
   uint32_t next_first_ = 0;
   std::deque<Unanswered> unanswered_;
   uint64_t void_rounds_ = 0;
