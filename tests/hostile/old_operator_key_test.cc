@@ -64,14 +64,9 @@ TEST_P(AnOldOperatorsKey, KeepsAllThatLackAVerdictWaitingThroughRestartsUntilItI
   for (const char name : yard.names) EXPECT_TRUE(yard.holds(name, kConviction)) << name;
 }
 
-// The routers whose certificates the latest key has signed, and whether the leaf restarts.
-class AGatewayFromAnOldImage : public testing::TestWithParam<std::tuple<std::string, bool>> {};
-INSTANTIATE_TEST_SUITE_P(Maps, AGatewayFromAnOldImage, testing::Combine(testing::Values("", "abcd"), testing::Bool()));
-
-TEST_P(AGatewayFromAnOldImage, WaitsAndSoDoesItsLeafThatHasAHistory) {
-  const auto [recertified, does_leaf_restart] = GetParam();
-  Yard yard(kWithALeaf);
-  for (const char name : recertified) {
+// The mesh begins anew, with the latest key's signature on those routers' certificates.
+void recertify(Yard& yard, std::string_view routers) {
+  for (const char name : routers) {
     pb::Signed& certificate = yard[name].config.certificate;
     certificate = wire::certify(wire::peek<pb::Certificate>(certificate).value(), verdict::kOperator);
   }
@@ -79,6 +74,16 @@ TEST_P(AGatewayFromAnOldImage, WaitsAndSoDoesItsLeafThatHasAHistory) {
   yard.start(yard.names);
   yard.run(5s);
   ASSERT_EQ(yard.running(yard.names), yard.names);
+}
+
+// The routers whose certificates the latest key has signed, and whether the leaf restarts.
+class AGatewayFromAnOldImage : public testing::TestWithParam<std::tuple<std::string, bool>> {};
+INSTANTIATE_TEST_SUITE_P(Maps, AGatewayFromAnOldImage, testing::Combine(testing::Values("", "abcd"), testing::Bool()));
+
+TEST_P(AGatewayFromAnOldImage, WaitsAndSoDoesItsLeafThatHasAHistory) {
+  const auto [recertified, does_leaf_restart] = GetParam();
+  Yard yard(kWithALeaf);
+  recertify(yard, recertified);
   yard.wipe("f");
   convict(yard);
   if (does_leaf_restart) yard.start("g");
@@ -141,8 +146,9 @@ TEST(ARouterThatRefusesHundredsOfOrders, KeepsItsLinksAndCallsNoneLossy) {
   EXPECT_EQ(yard.status('d').exclusions_size(), 0);
 }
 
-std::string sealers_in_a_site_with_an_old_key(const std::string& links) {
+std::string sealers_in_a_site_with_an_old_key(const std::string& links, std::string_view recertified = "") {
   Yard yard(links);
+  if (!recertified.empty()) recertify(yard, recertified);
   give_old_key(yard, "fgh");
   convict(yard);
   yard.run(2s);
@@ -150,11 +156,35 @@ std::string sealers_in_a_site_with_an_old_key(const std::string& links) {
   return yard.running("fgh");
 }
 
-// The old key was lost. With one link, they then receive just what they would if e had forged the records.
+// The old key was lost, and has signed no retirement.
 TEST(ARunningSiteWithAnOldOperatorsKey, SealsNothingWithoutWhatItRefuses) {
   EXPECT_EQ(sealers_in_a_site_with_an_old_key(kWithASite + std::string(" dg")), "");
-  const std::string sealers = sealers_in_a_site_with_an_old_key(kWithASite);
+  EXPECT_EQ(sealers_in_a_site_with_an_old_key(kWithASite), "");
+}
+
+// They can check no word but e's, and so receive just what they would if e had forged the records.
+TEST(ARunningSiteWithAnOldOperatorsKey, SealsNothingEitherIfTheRestHaveNewCertificates) {
+  const std::string sealers = sealers_in_a_site_with_an_old_key(kWithASite, "abcd");
   known_bug("stale-site-seals", [&] { EXPECT_EQ(sealers, ""); });
+}
+
+TEST(ARunningSiteWithAnOldOperatorsKey, LearnsOfARotationAsTheRestReloadAndWaitsOnlyForWhatItRefuses) {
+  Yard yard(kWithASite);
+  give_old_key(yard, yard.names);
+  give_latest_key(yard, "abcde");
+  EXPECT_EQ(yard.running(yard.names), yard.names);
+  convict(yard);
+  yard.run(2s);
+  for (const char* routers : {"", "f", "fgh", "e"}) {
+    yard.start(routers);
+    for (int turn = 0; turn < 250; ++turn) {
+      yard.run(kPollPeriod);
+      ASSERT_EQ(yard.running("fgh"), "") << routers << ' ' << turn;
+    }
+  }
+  give_latest_key(yard, "fgh");
+  EXPECT_EQ(yard.running(yard.names), yard.names);
+  for (const char name : yard.names) EXPECT_TRUE(yard.holds(name, kConviction)) << name;
 }
 
 TEST(ARunningSiteBehindAnOldImage, SealsNothingWithoutWhatItsGatewayRefuses) {
@@ -288,6 +318,14 @@ TEST_F(ARetirement, CostsNoEpochWhileNothingIsRefused) {
 TEST_F(ARetirement, LetsNoLiarHoldUpRoutersWithTheLatestKey) {
   lie(retirement_of_old_key());
   lie(wire::sign(pb::Retirement(), crypto::SecretKey(yard_['e'].config.key_seed)));
+  EXPECT_EQ(yard_.running("fgh"), "fgh");
+}
+
+TEST_F(ARetirement, IsNotProvenByTheWordOfFRouters) {
+  yard_['e'].lies.set_retired_keys(9);
+  yard_.start("e");
+  yard_.run(8s);
+  lie(retirement_of_old_key());
   EXPECT_EQ(yard_.running("fgh"), "fgh");
 }
 

@@ -1,7 +1,7 @@
 # stale-site-seals: running routers that missed a rotation seal without a verdict that they refuse
 
 **State:** partly fixed; the rest was not reached.
-**Known issue:** If the operator's old key was lost, running routers that still have the old `operator.pub`, have a running neighbour that lacks the newer verdicts too, and are joined to the rest of the mesh through at most `f` routers raise an alarm, but seal without verdicts that rest on the new key. So do the routers behind them. `tally` there says that its answer may be behind.
+**Known issue:** If the operator's old key was lost, running routers that still have the old `operator.pub`, can check the certificates of at most `f` routers that have the new one, have a running neighbour that lacks the newer verdicts too, and are joined to the rest of the mesh through at most `f` routers raise an alarm, but seal without verdicts that rest on the new key. So do the routers behind them. `tally` there says that its answer may be behind.
 
 **How it showed.** It is the limit of the fix for [old-image-misses-convictions](../fixed/old-image-misses-convictions.md), and was found in writing that.
 
@@ -67,3 +67,15 @@ That narrows frozen promise 18, that a router with a neighbour goes on sealing. 
 A convicted router's claim no longer counts, and a conviction ends a wait that rested on it alone: `ARouterThatFeignsAnOldKey.*`. Against a liar that is not convicted, promise 18 stays narrowed.
 
 **What is left** is the lost key, where a running router gets the very bytes that a forger could send it. To wait there would let liars do the same in every mesh.
+
+## More than `f` routers tell of the rotation
+
+**That argument was wrong too.** The site gets more than the record: it gets the advertisements of the whole mesh, and `f` liars cannot forge those of `f` + 1 routers.
+So each router advertises how many keys its `operator.pub` has retired. One that hears a higher number from more than `f` routers of its partition knows that its file is old, and goes on as if it had been shown a retirement.
+
+**Test.** `ARunningSiteWithAnOldOperatorsKey.SealsNothingWithoutWhatItRefuses` was the expected failure, and holds. `LearnsOfARotation…` has the rest reload, and then restarts routers. `ARetirement.IsNotProvenByTheWordOfFRouters` has a liar make the claim.
+
+**Cost.** Three bytes in an advertisement, once a key has been retired, and one advertisement from each router at a rotation. As with a retirement, a liar can make the routers that lack the new file wait until they have it.
+
+**What is left.** The site checks an advertisement by its certificate. If it has heard at most `f` such routers before the rest were certified by the new key, or has restarted since, it has no proof: `SealsNothingEitherIfTheRestHaveNewCertificates` is expected to fail.
+No fix can exist where those routers have new keys of their own too. Where they have not, they could show their old certificates, which was not built.

@@ -62,8 +62,9 @@ struct Node {
   Clock::Basis time_basis = Clock::Basis::kGuessed;
   bool was_absent = false;
   bool may_have_old_key = false;
-  Epoch signed_in = 0;       // by its own clock
-  Duration ahead_of_host{};  // its clock, if that is contradicted
+  uint16_t retired_keys = 0;  // in its operator.pub
+  Epoch signed_in = 0;        // by its own clock
+  Duration ahead_of_host{};   // its clock, if that is contradicted
   Shift shift{};
   std::optional<Dissent> dissent;
   Duration slowest{};                               // of its links that are up, one way

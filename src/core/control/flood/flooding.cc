@@ -240,6 +240,11 @@ void Flooding::set_refused(std::set<RouterId> neighbors, bool may_have_old_key) 
   if (has_changed || std::ranges::any_of(links_.all(), is_news)) readvertise(News::kGood);
 }
 
+void Flooding::on_operator_key() {
+  const Node& own = topology_.node(self_.id());
+  if (own.certificate && own.retired_keys != self_.operator_key.retired().size()) readvertise(News::kGood);
+}
+
 void Flooding::set_leaving(bool is_leaving) {
   is_leaving_ = is_leaving;
   readvertise(News::kBad);
@@ -314,6 +319,7 @@ void Flooding::advertise() {
       says.add_refused(number(links[index]->neighbor()));
   }
   says.set_may_have_old_key(may_have_old_key_ && !says.refused().empty());
+  says.set_retired_keys(self_.operator_key.retired().size());
   if (!is_leaving_) says.set_slowest_ms(slowest_link() / 1ms);
   for (const auto& link : links) {
     const boundary::LinkReport report = link->report();

@@ -60,6 +60,8 @@ class Flooding final : link::Offers::Owner {
   // As in pb::Advertisement. The first waits for the next one that is due anyway.
   void set_was_absent(bool was_absent) { was_absent_ = was_absent; }
   void set_refused(std::set<RouterId> neighbors, bool may_have_old_key);
+  // When operator.pub has been read again.
+  void on_operator_key();
   void set_backlogs(const std::vector<Backlog>& backlogs) {
     if (std::exchange(backlogs_, backlogs) != backlogs) readvertise(News::kGood);
   }

@@ -109,6 +109,8 @@ void Topology::install(Instant now, std::shared_ptr<const wire::Certificate> cer
   node.backlogs = backlogs_in(says);
   node.was_absent = says.was_absent();
   if (std::exchange(node.may_have_old_key, says.may_have_old_key()) != says.may_have_old_key()) ++revision_;
+  const auto retired_keys = static_cast<uint16_t>(std::min<uint32_t>(says.retired_keys(), UINT16_MAX));
+  if (std::exchange(node.retired_keys, retired_keys) != retired_keys) ++revision_;
   set_drains(now, node.certificate->id, says);
   set_refused(router, says);
 }

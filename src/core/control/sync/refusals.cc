@@ -28,6 +28,14 @@ size_t largest_partition(const routing::Topology& topology, const wire::Self& se
   return is_all_mapped ? partition.size() : std::max<size_t>(partition.size(), self.certificate.mesh_size);
 }
 
+// As many as a correct router has seen. The partition has no router whose key is dead.
+size_t rotations_seen(const routing::Topology& topology, RouterId self, size_t f) {
+  std::vector<size_t> claims;
+  for (const RouterId router : routing::joined_to(topology, self)) claims.push_back(topology.node(router).retired_keys);
+  std::ranges::sort(claims, std::greater());
+  return claims.size() > f ? claims[f] : 0;
+}
+
 }  // namespace
 
 void Refusals::load(const std::map<std::string, std::string>& stored) {
@@ -108,6 +116,7 @@ bool Refusals::weigh(bool was_absent, bool has_heard_all) {
 
 void Refusals::survey() {
   surveyed_ = topology_.revision();
+  proven_rotations_ = rotations_seen(topology_, self_.id(), ledger_.f());
   std::erase_if(overruled_, [&](const auto& link) { return !topology_.refused().contains(link); });
   const auto is_refused = [&](RouterId at, RouterId from) {
     return topology_.refused().contains({at, from}) && !overruled_.contains({at, from});

@@ -4,7 +4,8 @@
 //
 // A router may lack a verdict if it has no other link, or f liars cannot account for those links. Unless it and a
 // neighbour have histories, it must also hear half of its partition. A liar can hold up no other, and none with a way
-// round it. But one that has proof that its operator.pub is out of date (retirements.h) supposes no liar.
+// round it. But one that has proof that its operator.pub is out of date supposes no liar. That is its key's own
+// retirement (retirements.h), or else the word of more than f routers that their files have retired more keys.
 //
 // Such a router says so, as does one without a history, which may be an old image. If the operator's key has ever been
 // replaced, those who hear under half of their partition for its refusals cannot know what they lack, and wait too.
@@ -52,8 +53,9 @@ class Refusals {
  private:
   bool weigh(bool was_absent, bool has_heard_all);
   bool weigh_old_keys();
-  size_t liars() const { return is_key_retired_ ? 0 : ledger_.f(); }
-  bool may_have_old_key() const { return is_key_retired_ || !ledger_.has_history(); }
+  bool is_key_old() const { return is_key_retired_ || proven_rotations_ > self_.operator_key.retired().size(); }
+  size_t liars() const { return is_key_old() ? 0 : ledger_.f(); }
+  bool may_have_old_key() const { return is_key_old() || !ledger_.has_history(); }
   void advertise();
   void survey();
   void set_in_doubt(bool is_in_doubt);
@@ -70,6 +72,7 @@ class Refusals {
   std::vector<RouterId> old_blockers_;    // those that may have an old key, if that is a reason to wait
   std::set<RouterId> were_old_blockers_;  // and it has only been cut off from the rest since
   routing::Topology::Refused overruled_;
+  size_t proven_rotations_ = 0;
   bool hears_too_few_ = false;  // under half of its partition
   bool is_certain_ = false;     // what is refused on its way here cannot be put down to liars
   bool was_certain_ = false;    // and it has only been cut off from the rest since
