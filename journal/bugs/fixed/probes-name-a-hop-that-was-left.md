@@ -34,3 +34,5 @@ Seconds until just the smallest set is named, as the median and the worst of 100
 | large datagrams | 31, 31 | 31, 41 | 31, 31 | 51, 61 |
 | one DSCP | 31, 31 | 31, 41 | 31, 31 | 51, 71 |
 | everything | 32, 41 | 42, 58 | 34, 48 | 65, 86 |
+
+**A second reader** accepted it, and noted what no trace can tell. A port that moves to a box which drops everything, and sends no ICMP, looks just as if its old hop had begun to do so. That hop is then named, and the manual says so.
