@@ -112,7 +112,7 @@ def probes_of(one: Round) -> Iterator[tuple[int, int, bool]]:
 
 def confirmed_paths(rounds: list[Round]) -> Iterator[tuple[Round, dict[int, tuple[str, ...]]]]:
     """The last round first, with the path of each port's index that a trace after its end has found again."""
-    later: dict[int, tuple[tuple[str, ...], int]] = {}  # by the port's number: its next path, and the last trace of that
+    later: dict[int, tuple[tuple[str, ...], int]] = {}  # by the port's number: its next path, and its last trace
     for one in reversed(rounds):
         ended, paths = one.sent.from_ms + one.sent.lasted_ms, {}
         for port, number in enumerate(one.sent.ports):

@@ -65,7 +65,7 @@ std::optional<HopTracer::Question> HopTracer::next_check(Instant now) {
     return one.check ? Duration::min() : (now - one.last_check) * (one.has_lost ? kHasteAfterALoss : 1);
   });
   if (port.check) return std::nullopt;
-  port.check.emplace();
+  port.check = Check{};
   port.last_check = now;
   port.has_lost = false;
   port.asked = 1;
