@@ -28,23 +28,23 @@ def file_of(*rounds: Any, routers: tuple[Router, ...] = (A, B)) -> bytes:
 
 
 def test_the_counts_are_added_up_by_port_size_dscp_and_hop() -> None:
-    finding = check_probes(file_of(round_of(0), round_of(1)), OPERATOR_KEY)
+    finding = check_probes(file_of(round_of(0), round_of(1), round_of(2)), OPERATOR_KEY)
     assert (finding.verdict, finding.routers, finding.basis) == ("probed", ["a", "b"], "counts")
-    assert "a sent 14 probes to b" in finding.facts[0] and "none is missing" in finding.facts[0]
+    assert "a sent 21 probes to b" in finding.facts[0] and "none is missing" in finding.facts[0]
     assert finding.facts[1:] == [
-        "b got 12 of them, and missed 2.",
+        "b got 18 of them, and missed 3.",
         "1 of 2 source ports lost some.",
-        "Lost, by bytes of UDP payload: 64: 0 of 6 (0.00%); 1400: 2 of 8 (25.00%).",
-        "Lost, by DSCP: 0: 2 of 8 (25.00%); 46: 0 of 6 (0.00%).",
-        "By a's traces, 1 of 3 (33.33%) were lost on paths across 172.16.1.2, and 0 of 4 (0.00%) on the others.",
-        "On paths that a had not traced both before and after, 1 of 7 (14.29%) were lost."]
+        "Lost, by bytes of UDP payload: 64: 0 of 9 (0.00%); 1400: 3 of 12 (25.00%).",
+        "Lost, by DSCP: 0: 3 of 12 (25.00%); 46: 0 of 9 (0.00%).",
+        "By a's traces, 3 of 9 (33.33%) were lost on paths across 172.16.1.2, and 0 of 12 (0.00%) on the others."]
 
 
-@pytest.mark.parametrize("later", [{"traced_s_ago": [15, 5]}, {"traced_s_ago": []}, {"path_of_port": [2, 2]}],
+@pytest.mark.parametrize("later", [{"traced_s_ago": [25, 5]}, {"traced_s_ago": []}, {"path_of_port": [2, 2]}],
                          ids=["not traced again", "no word of that", "moved"])
 def test_no_loss_is_laid_to_a_hop_that_its_port_may_have_left(later: dict[str, Any]) -> None:
-    finding = check_probes(file_of(round_of(0), round_of(1, **later)), OPERATOR_KEY)
-    assert "172.16" not in " ".join(finding.facts)
+    finding = check_probes(file_of(round_of(0), round_of(1, **later), round_of(2, **later)), OPERATOR_KEY)
+    facts = " ".join(finding.facts)
+    assert "172.16.1.2" not in facts and "may have moved off them" in facts
 
 
 def test_rounds_that_were_taken_out_are_told_of() -> None:

@@ -7,11 +7,11 @@
 **Cause.** A round has the path that each port had when it was last traced, which could be three minutes before. And rounds kept that path after a trace had refuted it.
 
 **Fix.** One port a second is traced from end to end, and those that lose probes come sooner. A round says how long ago each was. Probes count for no path that the port's next trace refutes.
-A cause is named only when later traces have confirmed the paths of most of its loss; until then the answer says how much is laid to no hop, and why. `tally-verify` counts only confirmed paths for a hop.
+A cause is named only when later traces have confirmed the paths of most of its loss; until then the answer says how much is laid to no hop, and why. `tally-verify` has the same two rules.
 
 | weighed | why not |
 |---|---|
-| Search only the confirmed probes | Which are confirmed depends on which were lost. That bias could itself make a hop stand out |
+| Search only the confirmed probes | Which are confirmed depends on which were lost. `tally-verify` did so at first, and on real routers that bias put a sound hop first |
 | No new field: sign a losing port's path as unknown until it is traced again | With rounds of 2 s, the slow trace of a box that drops everything would never be in time |
 | Name no hop unless most of its ports lose | It misses a whole path that moves, and hides a bad member of a bundle |
 

@@ -28,6 +28,14 @@ class Round:
 
 
 @dataclass
+class Stay:
+    """What the later rounds say of a port, for as long as it keeps one path."""
+    path: tuple[str, ...]
+    traced_ms: int = 0
+    has_ended: bool = False
+
+
+@dataclass
 class Tally:
     sent: collections.Counter[Any] = field(default_factory=collections.Counter)
     lost: collections.Counter[Any] = field(default_factory=collections.Counter)
@@ -110,26 +118,29 @@ def probes_of(one: Round) -> Iterator[tuple[int, int, bool]]:
             yield port, (turn + port) % kinds, bool(missing >> probe & 1)
 
 
-def confirmed_paths(rounds: list[Round]) -> Iterator[tuple[Round, dict[int, tuple[str, ...]]]]:
-    """The last round first, with the path of each port's index that a trace after its end has found again."""
-    later: dict[int, tuple[tuple[str, ...], int]] = {}  # by the port's number: its next path, and its last trace
+def unrefuted_paths(rounds: list[Round]) -> Iterator[tuple[Round, dict[int, tuple[str, ...]], set[int]]]:
+    """The last round first, with the paths by the port's index, and the indices whose paths a later trace confirms."""
+    stays: dict[int, Stay] = {}  # by the port's number
     for one in reversed(rounds):
-        ended, paths = one.sent.from_ms + one.sent.lasted_ms, {}
+        ended, paths, confirmed = one.sent.from_ms + one.sent.lasted_ms, {}, set()
         for port, number in enumerate(one.sent.ports):
             if (path := path_of(one.sent, port)) is None:
                 continue
-            traced = later[number][1] if number in later and later[number][0] == path else 0
-            if traced > ended:
+            if stays.setdefault(number, Stay(path)).path != path:
+                stays[number] = Stay(path, has_ended=True)
+            stay = stays[number]
+            if stay.traced_ms > ended:
+                confirmed.add(port)
+            if port in confirmed or not stay.has_ended:
                 paths[port] = path
             if port < len(one.sent.traced_s_ago):
-                traced = max(traced, ended - 1000 * one.sent.traced_s_ago[port])
-            later[number] = path, traced
-        yield one, paths
+                stay.traced_ms = max(stay.traced_ms, ended - 1000 * one.sent.traced_s_ago[port])
+        yield one, paths, confirmed
 
 
 def tallies_of(rounds: list[Round]) -> dict[str, Tally]:
     tallies: dict[str, Tally] = collections.defaultdict(Tally)
-    for one, paths in confirmed_paths(rounds):
+    for one, paths, confirmed in unrefuted_paths(rounds):
         by_port, by_kind = Tally(), Tally()
         for port, kind, is_lost in probes_of(one):
             by_port.add(port, 1, is_lost)
@@ -141,6 +152,7 @@ def tallies_of(rounds: list[Round]) -> dict[str, Tally]:
         for port in by_port.sent:
             path = paths.get(port)
             hops = [("hop", hop) for hop in set(path or ())]
+            hops += [("confirmed", hop) for _, hop in hops if port in confirmed]
             for name, key in [("port", one.sent.ports[port]), ("traced", path is not None), *hops]:
                 tallies[name].add(key, by_port.sent[port], by_port.lost[port])
     return tallies
@@ -155,13 +167,17 @@ def hop_facts(sender: str, tallies: dict[str, Tally]) -> Iterator[str]:
     usual = traced.lost[True] / max(traced.sent[True], 1)
     excess = {hop: hops.lost[hop] - usual * hops.sent[hop] for hop in sorted(hops.sent) if hops.lost[hop]}
     worst = sorted(excess, key=lambda hop: -excess[hop])
+    doubtful = [hop for hop in worst if 2 * tallies["confirmed"].lost[hop] <= hops.lost[hop]]
+    worst = [hop for hop in worst if hop not in doubtful]
     for hop in worst[:MOST_HOPS_TOLD]:
         others = Tally()
         others.add(None, traced.sent[True] - hops.sent[hop], traced.lost[True] - hops.lost[hop])
         yield (f"By {sender}'s traces, {hops.text(hop)} were lost on paths across {hop}, and {others.text(None)} on "
                "the others.")
+    if doubtful:
+        yield f"Hops that are left out, as the ports that lost probes may have moved off them: {len(doubtful)}."
     if traced.sent[False]:
-        yield f"On paths that {sender} had not traced both before and after, {traced.text(False)} were lost."
+        yield f"On paths that {sender} had not traced, {traced.text(False)} were lost."
 
 
 def loss_facts(sender: str, tallies: dict[str, Tally]) -> Iterator[str]:
