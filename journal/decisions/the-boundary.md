@@ -1,6 +1,6 @@
 # The boundary between the data plane and the control plane
 
-**State:** begun. The data plane includes nothing of the control plane. It still waits for answers, so both must run on one thread. [The rest is a patch](unmerged.md).
+**State:** this page has the first part: the data plane includes nothing of the control plane. [The worker's table](the-workers-table.md) and [the control thread](control-thread.md) have taken its next steps, and replace `questions.h` and `delayed_queues.h`.
 
 ## The problem
 

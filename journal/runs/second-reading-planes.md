@@ -13,7 +13,7 @@ In the product, no way was found to have a correct router accused, to show a ver
 | `tally whatif --scale` | The present was scaled too, and only added loss counted. So it said "There is room" of links that were far over capacity | Mended in ee1a824a |
 | `tallyd --check` | It did not look at the journal's two files, without which a start fails | Mended in 4d46d3ea |
 | `overload_test.cc` | With a lighter rule for shedding, its long waits went from 60 to 150 ms. The old ones then shed nothing | The rule and the edit were taken back in 83ad31a2 |
-| the control plane's thread | **A summary could count as evidence over a session that was in doubt.** `Neighbor::came_up_before` takes the state from the last event, and asks the worker for the doubt, which is gone once the worker has closed the link. It closes it just when it notices a rollback. Neither model has snapshots | Ask for the session by its id, and take one that has ended as unchecked. On one thread it cannot happen |
+| the control plane's thread | **A summary could count as evidence over a session that was in doubt.** `Neighbor::came_up_before` takes the state from the last event, and asks the worker for the doubt, which is gone once the worker has closed the link. It closes it just when it notices a rollback. Neither model has snapshots | Ask for the session by its id, and take one that has ended as unchecked. On one thread it cannot happen. [Mended](../decisions/control-thread.md#wrong-guesses) |
 | forward secrecy | Between an egress's new advertisement and the next poll, an old report with news of keys turns the ingress back to the earlier boot. A liar can replay one. That costs packets until the egress answers | End the runs to earlier boots at the top of `SentRuns::on_report` |
 
 ## Read, and found sound

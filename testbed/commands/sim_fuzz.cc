@@ -109,8 +109,10 @@ void add_sim_fuzz_command(CLI::App& group, int& status) {
   command->add_flag("--no-attack", arguments->no_attack, "Longer runs with faults only, in which all blame is wrong");
   command->add_flag("--twice", campaign.twice, "Run each scenario again, and fail if its records differ");
   command->add_flag("--digests", campaign.digests, "Print a digest of each run's records, to compare two programs");
-  command->add_option("--queue-delay-ms", campaign.queue_delay_ms,
-                      "Delay tables and events between the planes by up to this");
+  command
+      ->add_option("--queue-delay-ms", campaign.queue_delay_ms,
+                   "Keep the planes apart, and delay what crosses by up to this")
+      ->check(CLI::Range(0, 10'000));
   command->add_flag("--keep-going", arguments->keep_going, "Do not stop at the first failure");
   command->add_flag("--print", arguments->print, "Print the seed's scenario and run nothing");
   command->callback([arguments, &status] { status = fuzz(*arguments); });

@@ -49,7 +49,7 @@ Protocol read_protocol(const Yaml& yaml, Protocol protocol) {
 
 Network read_network(const Yaml& yaml) {
   yaml.allow_keys({"clock_skew_ms", "congestion_loss", "wire_loss", "wire_loss_burst", "jitter_ms", "duplicate",
-                   "corrupt", "datagram_bytes", "batch_ms", "cores_per_router", "measure_cpu"});
+                   "corrupt", "datagram_bytes", "batch_ms", "queue_delay_ms", "cores_per_router", "measure_cpu"});
   Network network;
   if (const auto value = yaml["clock_skew_ms"]) network.clock_skew = read_milliseconds(value);
   if (const auto value = yaml["congestion_loss"]) network.congestion_loss = value.number(0, 0.5);
@@ -59,6 +59,8 @@ Network read_network(const Yaml& yaml) {
   if (const auto value = yaml["duplicate"]) network.duplicate = read_share(value);
   if (const auto value = yaml["corrupt"]) network.corrupt = read_share(value);
   if (const auto value = yaml["datagram_bytes"]) network.datagram_bytes = value.integer(1200, 65000);
+  if (const auto value = yaml["queue_delay_ms"])
+    network.queue_delay = Duration(std::llround(1e3 * value.number(0, 10'000)));
   if (const auto value = yaml["batch_ms"]) network.batch = Duration(std::llround(1e3 * value.number(0.1, 20)));
   if (const auto value = yaml["cores_per_router"]) network.cores_per_router = value.number(0.001, 1);
   network.measures_cpu = yaml["measure_cpu"].boolean_or(false);

@@ -16,10 +16,8 @@ struct Trial {
   std::string digest;                   // of its transcript, if that was asked for
 };
 
-// Runs the scenario as read back from its own text, so that the text replays it exactly. `redraw` and `queue_delay`
-// are as in Options.
-Trial try_scenario(const scenario::Scenario& scenario, bool twice = false, uint16_t redraw = 0, bool digest = false,
-                   Duration queue_delay = {});
+// Runs the scenario as read back from its own text, so that the text replays it exactly. `redraw` is as in Options.
+Trial try_scenario(const scenario::Scenario& scenario, bool twice = false, uint16_t redraw = 0, bool digest = false);
 
 // All of the records that must repeat: everything but the measured processor time and memory.
 std::string transcript_of(const scenario::Records& records);
@@ -36,10 +34,8 @@ struct Campaign {
   // Gives each trial a digest of its records, by which two programs can be compared. Off, because it writes every
   // record out as text. Turn it on to show that a refactoring changes nothing. See journal/decisions/one-judge.md.
   bool digests = false;
-  // Tries the boundary between the planes as threads would. Off, because tallyd has one thread, and a failing
-  // scenario's file does not replay it. Turn it on after a change to the boundary. See
-  // journal/decisions/the-boundary.md.
-  uint32_t queue_delay_ms = 0;
+  // For every scenario, in place of its own: see Network::queue_delay.
+  std::optional<uint32_t> queue_delay_ms;
 };
 
 // `on_trial` is called by one thread at a time, and ends the campaign by returning false.

@@ -15,7 +15,6 @@ CORE = ["base", "crypto", "wire", "boundary", *(f"dataplane/{name}" for name in 
         "manage", "router"]
 CORE_LIBRARIES = ["base", "crypto", "wire", "router"]
 UPWARD_INCLUDES = Path(__file__).with_name("upward-includes.txt")
-DOWNWARD_INCLUDES = Path(__file__).with_name("downward-includes.txt")
 LAB_ONLY = ["attack", "checks", "lab", "node", "sim", "scenario"]
 
 # C functions are allowed by name, so that a new one has to be argued for here.
@@ -88,12 +87,12 @@ def test_the_data_plane_has_no_place_on_that_list():
     assert [line for line in upward_includes() if line.startswith(("boundary", "dataplane"))] == []
 
 
-def test_the_control_plane_reaches_the_data_plane_only_through_the_boundary_but_for_a_list():
+def test_the_control_plane_reaches_the_data_plane_only_through_the_boundary():
     core = ROOT / "src/core"
     found = {f"{path.relative_to(core)} {name}"
              for folder in ("control", "manage") for path in (core / folder).rglob("*.*")
              for name in re.findall(r'^#include "(dataplane/.*)"', path.read_text(), re.M)}
-    assert found == {line for line in DOWNWARD_INCLUDES.read_text().splitlines() if not line.startswith("#")}
+    assert found == set()
 
 
 def test_a_worker_includes_nothing_of_the_control_plane():
@@ -109,8 +108,10 @@ def test_the_data_plane_uses_no_public_key_and_parses_no_message():
     assert costly.search((ROOT / "src/core/control/neighbor/handshake.cc").read_text())
 
 
-def test_the_data_plane_has_at_most_12500_lines():
-    assert sum(len(text.splitlines()) for text in data_plane().values()) <= 12_500
+@pytest.mark.parametrize("folder, most", [("dataplane", 12_500), ("boundary", 3_200)])
+def test_the_data_plane_and_the_boundary_keep_within_their_caps(folder, most):
+    texts = (text for path, text in data_plane().items() if path.is_relative_to(ROOT / "src/core" / folder))
+    assert 0 < sum(len(text.splitlines()) for text in texts) <= most
 
 
 def test_no_folders_include_each_other_in_a_circle():

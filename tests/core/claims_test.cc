@@ -85,15 +85,15 @@ TEST_F(AClaim, EndsForASmallCustomerThatOnlyWaitsBehindASurge) {
     }
   };
   send_both([&](uint32_t) { return chance(0.03); });
-  EXPECT_FALSE(claims_.are_the_rescued_crowded());
+  EXPECT_FALSE(clock_.now() < claims_.rescued_crowded_until());
   send_both([&](uint32_t flow) { return flow == 0; });
   EXPECT_TRUE(covers(0));
   send_both([&](uint32_t) { return chance(0.6); });
   EXPECT_FALSE(covers(0));
   EXPECT_TRUE(covers(10));
-  EXPECT_TRUE(claims_.are_the_rescued_crowded());
+  EXPECT_TRUE(clock_.now() < claims_.rescued_crowded_until());
   clock_.advance(clock_.now() + limits::kPriceLife);
-  EXPECT_FALSE(claims_.are_the_rescued_crowded());
+  EXPECT_FALSE(clock_.now() < claims_.rescued_crowded_until());
 }
 
 // Customers 0 to 2 send 4% each, and customer 3 the rest. Of the 30% that get through, a fifth holds only one of them.

@@ -3,6 +3,7 @@
 
 #include "control/steer/supervisor.h"
 #include "core/chain.h"
+#include "dataplane/forward/forwarder.h"
 #include "known_bug.h"
 
 namespace tallymesh::audit {
@@ -245,18 +246,10 @@ class AnEgressWithAFullSegmentCounters : public testing::Test {
   steer::Steering steering_{egress_.self, chain_.clock, egress_.random, egress_.table, {}};
   forward::Customers customers_;
   int delivered_ = 0;
-  forward::Forwarder forwarder_{egress_.context,
-                                egress_.tallies,
-                                supervisor_,
-                                supervisor_,
-                                customers_,
-                                1400,
-                                0,
-                                [this](auto&&...) { ++delivered_; }};
+  forward::Forwarder::Edge edge_{[this](auto&&...) { ++delivered_; }};
+  forward::Forwarder forwarder_{egress_.context, egress_.tallies, supervisor_, customers_, 1400, 0, edge_};
   forward::Supervisor supervisor_{
-      forwarder_, egress_.auditor, steering_, egress_.table, {chain_.topology, {}, {}, {}, [](auto&) {
-                                                                return false;
-                                                              }}};
+      {forwarder_}, egress_.auditor, steering_, egress_.table, {chain_.topology, {}, {}, {}}};
 };
 
 TEST_F(AnEgressWithAFullSegmentCounters, DeliversNothingThatReadsAsLost) {

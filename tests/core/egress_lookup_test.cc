@@ -26,7 +26,8 @@ class EgressLookupTest : public testing::Test {
   }
 
   bool is_spoofed(int ingress, const std::string& source) {
-    return egresses.other_owner(address(source), wire::router_id(ingress)).has_value();
+    const auto standing = [&](RouterId owner) { return egresses.standing_of(owner); };
+    return egresses.prefixes().other_owner(address(source), wire::router_id(ingress), standing).has_value();
   }
 
   static constexpr int kNone = -1;
@@ -36,7 +37,6 @@ class EgressLookupTest : public testing::Test {
   std::set<int> dead;
   EgressLookup egresses{topology, [this](RouterId router) { return distances.at(number(router)); },
                         [this](const wire::IpHeader&) { return next_hops; },
-                        [](const wire::Address& one) { return one == address("10.0.0.1"); },
                         [this](const wire::Certificate& one) { return dead.contains(number(one.id)); }};
 };
 

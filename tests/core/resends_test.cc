@@ -23,8 +23,8 @@ class TheRecentPackets : public testing::Test {
 
 TEST_F(TheRecentPackets, ReachBackAQuarterOfASecondAndAreRepeatedOnlyForTheirOwnEgress) {
   send_for(2s, 1);
-  EXPECT_TRUE(recent_.has_all_since(clock_.now() - 250ms));
-  EXPECT_FALSE(recent_.has_all_since(clock_.now() - 500ms));
+  EXPECT_TRUE(clock_.now() - 250ms > recent_.has_all_after());
+  EXPECT_FALSE(clock_.now() - 500ms > recent_.has_all_after());
   const std::vector<RecentPackets::Kept*> kept = recent_.all_for(kEgress);
   const auto resends = RecentPackets::pack(std::span(kept).last(100), 2100);
   ASSERT_EQ(resends.size(), 50);
@@ -36,15 +36,15 @@ TEST_F(TheRecentPackets, AreNotRepeatedAfterALongPause) {
   send_for(1s, 1);
   const Instant paused = clock_.now();
   clock_.advance(paused + 45s);
-  EXPECT_FALSE(recent_.has_all_since(paused - 20ms));
+  EXPECT_FALSE(paused - 20ms > recent_.has_all_after());
   EXPECT_TRUE(recent_.all_for(kEgress).empty());
 }
 
 TEST_F(TheRecentPackets, AreNotCalledWholeWhileTheyComeTooFastForTheMemory) {
   send_for(500ms, 100);
-  EXPECT_FALSE(recent_.has_all_since(clock_.now() - 20ms));
+  EXPECT_FALSE(clock_.now() - 20ms > recent_.has_all_after());
   send_for(2s, 1);
-  EXPECT_TRUE(recent_.has_all_since(clock_.now() - 250ms));
+  EXPECT_TRUE(clock_.now() - 250ms > recent_.has_all_after());
 }
 
 class AnEgressThatGetsResends : public testing::Test {

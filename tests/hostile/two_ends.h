@@ -44,13 +44,13 @@ inline Buffer frame_named(uint16_t name, wire::FrameKind kind = wire::FrameKind:
 inline uint16_t name_of(Bytes frame) { return load<uint16_t>(&frame[1]); }
 
 // The link layer of a router with one neighbour.
-class End final : link::Listener, link::NeighborListener {
+class End final : link::Listener, link::NeighborListener, boundary::LinkEvents {
  public:
   End(const Clock& clock, Who who)
       : self(self_of(who)),
         random_(crypto::Secret{2, static_cast<uint8_t>(who.id), static_cast<uint8_t>(who.generation),
                                static_cast<uint8_t>(who.boot)}),
-        links(context_for(clock, who), neighbors),
+        links(context_for(clock, who), *this),
         neighbors({self, clock, random_, counters, *this}, links) {}
 
   link::Link& link() const { return *links.all().front(); }
@@ -72,6 +72,7 @@ class End final : link::Listener, link::NeighborListener {
   size_t bytes_taken = 0;
   std::vector<uint16_t> taken;  // the names of frames
   std::vector<uint16_t> given_up;
+  bool is_news_late = false;  // of the link's state: it has yet to reach neighbor()
 
  private:
   void transmit(RouterId, Bytes datagram) override { sent.emplace_back(datagram.begin(), datagram.end()); }
@@ -104,6 +105,13 @@ class End final : link::Listener, link::NeighborListener {
   void on_given_up(Bytes frame, const wire::FrameMetadata&) override { given_up.push_back(name_of(frame)); }
   void on_met_again(RouterId) override { is_met_again_ = true; }
   void on_session_opened(RouterId) override { rebooted.push_back(std::exchange(is_met_again_, false)); }
+  void pass_on(const auto& event) { static_cast<boundary::LinkEvents&>(neighbors).on(event); }
+  void on(const boundary::HandshakeMessage& event) override { pass_on(event); }
+  void on(const boundary::OtherVersion& event) override { pass_on(event); }
+  void on(const boundary::LinkChanged& event) override { is_news_late ? void() : pass_on(event); }
+  void on(const boundary::RolledBack& event) override { pass_on(event); }
+  void on(const boundary::CapacityChanged& event) override { pass_on(event); }
+  void on(const boundary::CircuitChanged& event) override { pass_on(event); }
   bool is_dead_key(RouterId, uint32_t) const override { return false; }
 
   crypto::Random random_;

@@ -53,9 +53,4 @@ struct Send {
   const Route& subqueue;  // unless it goes by the stream: see link/control_queue.h
 };
 
-// An empty packet, whose report brings fresh prices.
-struct Probe {
-  const Route& route;
-};
-
 }  // namespace tallymesh::boundary

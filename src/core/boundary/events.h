@@ -3,6 +3,7 @@
 #pragma once
 
 #include "boundary/commands.h"
+#include "boundary/routes.h"
 #include "wire/notice.h"
 #include "wire/packet.h"
 
@@ -84,7 +85,9 @@ struct Surplus {
 
 // A link is said to be silent, or no longer, on a route that this ingress uses.
 struct Silence {
-  const wire::Notice& notice;
+  wire::Notice notice;
+  Duration flight;     // how long a packet may take on its route
+  Instant kept_after;  // all later packets can be resent
 };
 
 // A packet with a payload. `position` is this router's.
@@ -103,6 +106,10 @@ class PacketEvents {
   virtual void on(const Silence& event) = 0;
   virtual void on(const Carried& event) = 0;
   virtual void on(const ProbePassed& event) = 0;
+  virtual void on(const Miss& event) = 0;
+  virtual void on(const Usage& event) = 0;
+  virtual void on(const Sampled& event) = 0;
+  virtual void on(const ForeignSource& event) = 0;
 
  protected:
   ~PacketEvents() = default;

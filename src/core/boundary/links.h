@@ -57,8 +57,8 @@ class Link {
   virtual link::Inbox* inbox(SessionId session) = 0;
   // Nothing if no summary of that subqueue waits for the link.
   virtual std::optional<Instant> summary_waits_since(const Route& subqueue) = 0;
-  // An ACK since then could not be checked, so this router would not know if it had been resumed from a snapshot.
-  virtual bool is_in_doubt(MeshTime since) const = 0;
+  // That session is open, and every ACK since then has shown that this router was not resumed from a snapshot.
+  virtual bool is_checked_since(SessionId session, MeshTime time) const = 0;
   // What came in between while the link was full, as time at its capacity. 0 if that is too little for any overflow.
   virtual Duration time_full(Instant from, Instant to) const = 0;
   virtual Duration slowness() const = 0;
@@ -86,6 +86,11 @@ class Links {
   virtual Link& link_to(RouterId neighbor) = 0;
   // Until then no link comes up, and running routers do not heed this one's clock.
   virtual void set_caught_up() = 0;
+
+  // The links on whose control streams something has come since the last call, each as bit_of() its place in the
+  // certificate. It spares a poll a look at every link.
+  virtual uint64_t take_arrivals() = 0;
+  static constexpr uint64_t bit_of(size_t place) { return uint64_t{1} << place % 64; }
 
   virtual const link::Overload& overload() const = 0;
   // As Overload's.

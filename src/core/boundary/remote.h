@@ -58,6 +58,8 @@ class Remote {
   Remote(Part& part, Gate* gate = nullptr) : part_(&part), gate_(gate) {}
 
   bool is_apart() const { return gate_ != nullptr; }
+  // Only if it is not: the part itself, with nothing to undo after the call.
+  Part& at_hand() const { return *part_; }
   Held hold() const { return {*part_, gate_}; }
   // Holds it for that one call.
   Held operator->() const { return hold(); }

@@ -12,9 +12,11 @@ class KeyExchange final : public boundary::KeyEvents {
   KeyExchange(const KeyExchange&) = delete;
 
   // Agrees on a few keys ahead of their first packet. Left to the packets, a large mesh's key exchanges all fall into
-  // one turn, which is then long enough to look like a failure.
+  // one turn, which is then long enough to look like a failure. A worker that runs apart cannot wait for a key, and
+  // what it counts without one is never compared. So it gets every router's.
   void poll() {
-    if (!context_.self.certificate.has_prefixes) return;
+    const bool is_for_all = context_.counts.is_apart();
+    if (!is_for_all && !context_.self.certificate.has_prefixes) return;
     const routing::Map& map = context_.topology;
     if (std::exchange(certificates_seen_, map.certificates_seen()) != map.certificates_seen()) unprepared_ = map.size();
     const uint64_t enough = crypto::work().key_exchanges + kPreparedAtOnce;
@@ -22,7 +24,7 @@ class KeyExchange final : public boundary::KeyEvents {
          ++looked, --unprepared_) {
       next_ = next_ + 1 < map.size() ? next_ + 1 : 0;
       const wire::Certificate* certificate = map.certificate(wire::router_id(next_));
-      if (certificate && certificate->has_prefixes) on({*certificate});
+      if (certificate && (is_for_all || certificate->has_prefixes)) on({*certificate});
     }
   }
 

@@ -168,7 +168,7 @@ pb::Harm HarmStore::message_of(const audit::HarmCounts::Row& row) const {
   pb::Harm message;
   message.set_id(id_of(row));
   message.set_revision((context_.clock.now() - Instant()) / 1ms);
-  message.set_customer(customers_.name_of(std::get<CustomerId>(row)));
+  message.set_customer(name_of_(std::get<CustomerId>(row)));
   message.set_cause(cause_of(harm.cause));
   message.set_dropped(packets(count::Damage::Kind::kDropped));
   message.set_altered(packets(count::Damage::Kind::kAltered));

@@ -7,15 +7,19 @@
 #include "control/audit/auditor.h"
 #include "control/context.h"
 #include "control/steer/forecast.h"
-#include "dataplane/forward/customers.h"
 #include "wire/status.pb.h"
 
 namespace tallymesh {
 
 class HarmStore {
  public:
-  HarmStore(const audit::Auditor& auditor, const forward::Customers& customers, steer::Steering& steering)
-      : context_(auditor.context), investigation_(auditor.investigation), customers_(customers), steering_(steering) {}
+  using NameOf = std::function<std::string(CustomerId)>;
+
+  HarmStore(const audit::Auditor& auditor, NameOf name_of, steer::Steering& steering)
+      : context_(auditor.context),
+        investigation_(auditor.investigation),
+        name_of_(std::move(name_of)),
+        steering_(steering) {}
 
   void load(const std::map<std::string, std::string>& stored);
   // What was read by the wrong time is read again.
@@ -60,7 +64,7 @@ class HarmStore {
 
   const control::Context& context_;
   const audit::Investigation& investigation_;
-  const forward::Customers& customers_;
+  NameOf name_of_;
   steer::Steering& steering_;
   BootId first_boot_{};  // of this process, whose counts outlast a step of the clock
   pb::Book earlier_;

@@ -88,7 +88,9 @@ struct Boot {
   // The host's mark proves that `stored` has every write that was confirmed: see Host::mark_store.
   bool is_whole = false;
   std::shared_ptr<const wire::Roster> roster;  // may be null
-  // For the simulator: draws the wait of each thing that crosses between the planes. See router/delayed_queues.h.
+  // The worker and the control plane are kept apart, so that each can have a thread: see docs/reference/planes.md.
+  bool keeps_planes_apart = false;
+  // Only then, for the simulator: draws the wait of each event, and of each turn's commands.
   std::function<Duration()> queue_delay{};
 };
 

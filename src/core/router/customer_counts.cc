@@ -15,22 +15,9 @@ audit::Places traced_places(const audit::Investigation& investigation, const cou
 
 }  // namespace
 
-void Router::on_packet_refused(Bytes packet, pb::Loss::Cause cause) {
-  const auto header = wire::IpHeader::parse(packet);
-  if (!header || wire::is_multicast_on_its_link(packet)) return;
-  ++parts_->counters.packets_refused;
-  parts_->worker.tallies.ingress.losses().add(parts_->worker.customers.count(header->source), cause);
-}
-
-void Router::on_undelivered(RouterId ingress, uint32_t packets) {
-  parts_->worker.tallies.egress.on_undelivered(ingress, packets);
-}
-
-void Router::on_spoofed(uint64_t packets) { parts_->counters.count(Drop::kSpoofed, packets); }
-
 std::optional<std::string> Router::customer_of(const wire::Address& source, std::optional<uint8_t> routed) {
   const auto site = std::max(parts_->supervisor.egresses().certified_length(source), routed);
-  const auto owner = site ? parts_->worker.customers.owner_of(source, *site) : std::nullopt;
+  const auto owner = site ? parts_->remote->customers.owner_of(source, *site) : std::nullopt;
   return owner ? std::optional(parts_->worker.customers.name_of(*owner)) : std::nullopt;
 }
 
@@ -38,8 +25,8 @@ MeshTime Router::mesh_time(Instant at) const { return parts_->clock.mesh_of(at);
 
 pb::CustomerCounts Router::take_customer_counts() {
   const routing::Topology& topology = parts_->topology;
-  const forward::Customers::Sent sent = parts_->worker.customers.take_sent();
-  count::LossCounts taken = std::exchange(parts_->worker.tallies.ingress.losses(), {});
+  const forward::Customers::Sent sent = parts_->remote->customers.take_sent();
+  count::LossCounts taken = std::exchange(parts_->remote->tallies.ingress.losses(), {});
   taken.gather();
   pb::CustomerCounts counts;
   for (const auto& [customer, packets] : sent.in_order()) {

@@ -48,21 +48,21 @@ void Router::Parts::on_durable(const verdict::Record& record, RouterId from, con
 
 void Router::Parts::obey(const verdict::ExcludedSet& before, const std::string& stored_id) {
   const verdict::ExcludedSet& now = ledger.excluded();
-  if (queues) queues->publish(now);
+  if (crossing) crossing->on_verdicts_changed();
+  const auto filter = remote.beside(worker.forwarder.filter());
   const bool has_blame_changed = blame_in(before) != blame_in(now);
   const bool is_only_blame = has_blame_changed && now.only_adds_blame_to(before);
   const auto has_ended = [&](const auto& one) { return !now.holds(one.second) && !now.replaces(one.second); };
   if (!is_only_blame && std::ranges::any_of(before.all(), has_ended)) harm.keep_detours(before);
   is_only_blame ? table.on_blame_added() : table.on_excluded_set_changed(has_blame_changed);
   steering.on_excluded_set_changed(now);
-  if (has_blame_changed) to_worker([this] { worker.forwarder.filter().on_blame_changed(); });
+  if (has_blame_changed) filter.tell(&forward::RouteFilter::on_blame_changed);
   if (has_blame_changed) namesakes_.on_blame_changed();
   for (const auto& [id, exclusion] : now.all()) {
     if (before.holds(exclusion)) continue;
     if (id != stored_id) event_writer.stored(id);  // it follows from records that are stored
     if (verdict::is_blame(exclusion.verdict))
-      to_worker(
-          [this, routers = verdict::route_of(exclusion.routers)] { worker.forwarder.filter().on_blamed(routers); });
+      filter.tell(&forward::RouteFilter::on_blamed, verdict::route_of(exclusion.routers));
     auditor.investigation.on_excluded(exclusion);
     event_writer.exclusion("excluded", exclusion, /*is_old=*/!links.caught_up());
   }

@@ -32,7 +32,7 @@ std::vector<CustomerId> busiest_first(const std::map<CustomerId, size_t>& packet
 
 pb::Traffic Router::traffic() const {
   std::map<RouterId, std::map<CustomerId, size_t>> sample;
-  parts_->worker.tallies.ingress.sample_customers([&](RouterId egress, CustomerId one) { ++sample[egress][one]; });
+  parts_->remote->tallies.ingress.sample_customers([&](RouterId egress, CustomerId one) { ++sample[egress][one]; });
   pb::Traffic traffic;
   parts_->steering.for_each_egress([&](RouterId egress, const steer::Buckets& buckets) {
     pb::Traffic::Egress out;

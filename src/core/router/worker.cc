@@ -2,7 +2,7 @@
 
 namespace tallymesh {
 
-Worker::Worker(const RouterConfig& config, Host& host, State state, Events events, boundary::Questions& questions)
+Worker::Worker(const RouterConfig& config, Host& host, State state, Events events)
     : links({.self = state.self,
              .clock = state.clock,
              .random = state.links_random,
@@ -19,11 +19,10 @@ Worker::Worker(const RouterConfig& config, Host& host, State state, Events event
               links,
               {state.self, state.clock, state.table.map}},
       tallies(context, events.outcomes, events.damage),
-      forwarder(context, tallies, questions, events.packets, customers, customer_mtu(config.datagram_bytes),
+      forwarder(context, tallies, events.packets, customers, customer_mtu(config.datagram_bytes),
                 config.reroute_buffer_bytes,
-                [&host](Bytes packet, RouterId ingress, auto has_anothers_source) {
-                  host.deliver_guarded(packet, ingress, has_anothers_source);
-                }),
+                {std::bind_front(&Host::deliver_guarded, &host), std::bind_front(&Host::next_hops, &host),
+                 std::bind_front(&Host::is_own, &host)}),
       host_(host),
       link_events_(events.links) {
   context.keys.tell(events.keys);

@@ -1,5 +1,5 @@
 // The data plane's switchboard. It takes time, packets, datagrams and commands, and gives packets, datagrams and
-// events. It knows nothing of the control plane: see journal/decisions/the-boundary.md.
+// events. It knows nothing of the control plane: see docs/reference/planes.md.
 #pragma once
 
 #include "dataplane/forward/forwarder.h"
@@ -28,7 +28,7 @@ class Worker final : link::Listener {
     count::DamageListener& damage;
   };
 
-  Worker(const RouterConfig& config, Host& host, State state, Events events, boundary::Questions& questions);
+  Worker(const RouterConfig& config, Host& host, State state, Events events);
 
   void configure(const RouterConfig& config);
   // The last step of a poll: runs the links' timers, and sends what is queued.

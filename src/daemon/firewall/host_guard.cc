@@ -12,8 +12,13 @@ bool is_dormant(const wire::Address& address) { return !wire::is_ipv4(address) &
 }  // namespace
 
 HostGuard::HostGuard(asio::io_context& loop, const DaemonConfig& config, unsigned device, Alarm alarm,
-                     Sessions sessions)
-    : loop_(loop), alarm_(std::move(alarm)), sessions_(std::move(sessions)), device_(device), policy_(config) {
+                     Sessions sessions, WorkerLock& worker)
+    : loop_(loop),
+      alarm_(std::move(alarm)),
+      sessions_(std::move(sessions)),
+      worker_(worker),
+      device_(device),
+      policy_(config) {
   const Seen seen = look();
   own_ = seen.own;
   awaited_ = seen.awaited;
@@ -65,8 +70,11 @@ void HostGuard::add_faults(std::vector<UnderlayFault>& faults) const {
 }
 
 void HostGuard::look_and_tell() try {
-  asio::post(loop_, [this, seen = look()] {
-    own_ = seen.own;
+  asio::post(loop_, [this, seen = look()]() mutable {
+    {
+      const std::scoped_lock held(worker_);
+      std::swap(own_, seen.own);
+    }
     awaited_ = seen.awaited;
     raise_alarms(seen.doubts);
     asio::post(thread_, [this, names = sessions_()] { in_session_ = names; });

@@ -7,6 +7,7 @@
 #include <asio/thread_pool.hpp>
 
 #include "daemon/firewall/firewall.h"
+#include "daemon/loop/worker_lock.h"
 #include "daemon/process.h"
 
 namespace tallymesh {
@@ -18,7 +19,8 @@ class HostGuard {
 
   // Throws unless the firewall is in force. All else happens on the thread that runs `loop`, which must have stopped
   // before this is destroyed.
-  HostGuard(asio::io_context& loop, const DaemonConfig& config, unsigned device, Alarm alarm, Sessions sessions);
+  HostGuard(asio::io_context& loop, const DaemonConfig& config, unsigned device, Alarm alarm, Sessions sessions,
+            WorkerLock& worker);
 
   void reconfigure(const DaemonConfig& config);
   // If its wire is still a guess, the firewall must now take that in. Until it has, nothing may be given to the host.
@@ -47,6 +49,7 @@ class HostGuard {
   asio::io_context& loop_;
   Alarm alarm_;
   Sessions sessions_;
+  WorkerLock& worker_;     // which asks is_own()
   unsigned device_;        // the TUN device's index
   FirewallPolicy policy_;  // these five are the thread's
   Wires::Names in_session_;

@@ -39,11 +39,12 @@ bool may_lead_into_mesh(const KernelChange& change) {
 }  // namespace
 
 RouteFollower::RouteFollower(asio::io_context& loop, KernelRoutes& routes, unsigned device, OwnRoutes& own,
-                             NextHopLog& log)
+                             NextHopLog& log, WorkerLock& worker)
     : loop_(loop),
       routes_(routes),
       own_(own),
       log_(log),
+      worker_(worker),
       device_(device),
       notifications_(open_socket(SOCK_NONBLOCK)),
       received_(kLargestRead) {
@@ -192,6 +193,7 @@ void RouteFollower::hand_over() {
   }
   ++unapplied_batches_;
   applied_ = asio::post(loop_, std::packaged_task<void()>([this, batch = std::exchange(batch_, {})] {
+                          const std::scoped_lock held(worker_);
                           for (const KernelChange& change : batch) routes_.apply(change);
                           --unapplied_batches_;
                         }));

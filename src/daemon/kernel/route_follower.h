@@ -10,6 +10,7 @@
 #include "daemon/kernel/kernel_routes.h"
 #include "daemon/kernel/next_hop_log.h"
 #include "daemon/kernel/own_routes.h"
+#include "daemon/loop/worker_lock.h"
 
 struct mnl_socket;
 
@@ -17,8 +18,10 @@ namespace tallymesh {
 
 class RouteFollower {
  public:
-  // `routes` is touched only on the thread that runs `loop`, which must have stopped before this is destroyed.
-  RouteFollower(asio::io_context& loop, KernelRoutes& routes, unsigned device, OwnRoutes& own, NextHopLog& log);
+  // `routes` is changed only on the thread that runs `loop`, with the worker held. The loop must have stopped before
+  // this is destroyed.
+  RouteFollower(asio::io_context& loop, KernelRoutes& routes, unsigned device, OwnRoutes& own, NextHopLog& log,
+                WorkerLock& worker);
 
   // Whether the kernel may have made a change that `routes` still lacks. For the loop; it takes a system call.
   bool is_behind() const;
@@ -40,6 +43,7 @@ class RouteFollower {
   KernelRoutes& routes_;
   OwnRoutes& own_;
   NextHopLog& log_;
+  WorkerLock& worker_;
   unsigned device_;
   Socket notifications_;
   Buffer received_;

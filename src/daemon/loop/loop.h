@@ -2,6 +2,7 @@
 //   daemon.cc        starting and stopping, and the clocks
 //   loop_packets.cc  a turn: from the socket and the TUN device to the router, and back
 //   loop_crew.cc     the same on several threads
+//   loop_planes.cc   the control plane on a thread of its own
 //   loop_disk.cc     the store, events and evidence files
 //   loop_control.cc  commands, reloads and metrics
 #pragma once
@@ -27,6 +28,7 @@
 #include "daemon/loop/crew.h"
 #include "daemon/loop/loop_timer.h"
 #include "daemon/loop/reloader.h"
+#include "daemon/loop/worker_lock.h"
 #include "daemon/loop/working_memory.h"
 #include "daemon/net/early_drop.h"
 #include "daemon/net/egress_drop.h"
@@ -57,9 +59,23 @@ class Daemon::Loop final : private Host {
   void start_router();
   void await_signal();
 
+  bool has_been_restored(Instant last_turn);
   void notice_restore();
   void notice_pause();
+  bool has_core_for_control(bool has_wrapper) const;
+  Instant& controls_now() { return is_apart_ ? controls_now_ : now_; }
+  void run_apart();
+  void carry_packets();
+  Instant workers_turn();
+  void wake_control();
+  void keep_for_control(Bytes link_probe);
+  bool controls_turn();
+  void raise_alarm(const std::string& fault);  // from either thread
+
   Instant turn();
+  bool read_inputs();
+  void tend_host();
+  Instant next_turn(bool socket_empty, Instant wanted) const;
   bool read_socket();
   bool has_read_enough() const;
   void read_alone();
@@ -104,7 +120,12 @@ class Daemon::Loop final : private Host {
   bool seals_trains() const override { return true; }
   void send_unsealed(const link::UnsealedTrain& train) override;
   crypto::Secret fresh_seed() override { return fresh_secret(); }
-  uint64_t socket_drops() const override { return socket_.receive_overflows() + backpressure_.discarded_datagrams(); }
+  void hold_worker() override { worker_lock_.lock(); }
+  void release_worker() override;
+  uint64_t socket_drops() const override {
+    const std::scoped_lock held(worker_lock_);
+    return socket_.receive_overflows() + backpressure_.discarded_datagrams();
+  }
   std::optional<MeshTime> synchronised_time() const override;
   void deliver(Bytes packet) override {
     deliver_guarded(packet, kAnyRouter, [] { return true; });
@@ -151,6 +172,10 @@ class Daemon::Loop final : private Host {
       WorkingMemory::bytes_for(wire::Certificate::read(config_.router.certificate).value_or(wire::Certificate()))};
   Neighbors neighbors_;
   Instant now_;
+  const bool is_apart_;  // the control plane has a thread, and `now_` is the worker's
+  Instant controls_now_;
+  mutable WorkerLock worker_lock_;
+  std::atomic<bool> is_control_woken_ = false;
   UdpSocket socket_;
   UdpSocket::Arrivals arrivals_{socket_};
   std::vector<Bytes> for_router_;
@@ -175,11 +200,15 @@ class Daemon::Loop final : private Host {
   std::optional<EventLog> events_;
   Mark mark_{config_.mark_file()};
   std::optional<Store> store_;
+  std::mutex restores_mutex_;  // for these two
   RestoreWatch restores_;
+  std::string_view why_restored_;  // until the router knows
   std::optional<Router> router_;
   CustomerStore customers_{io_, mesh_folder(config_), config_.router.customers, customer_source()};
   std::optional<Copies> copies_;
   std::optional<LinkProbes> probes_;  // with underlay_
+  std::vector<Buffer> link_probes_;   // that the worker has read for it
+  uint64_t link_probes_dropped_ = 0;
   EdgeDrops edge_drops_;
   std::vector<std::string> unsaved_evidence_;
   uint64_t last_ticket_ = 0;

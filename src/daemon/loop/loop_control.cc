@@ -92,6 +92,7 @@ std::string Daemon::Loop::refusal_of(const DaemonConfig& next) {
 
 void Daemon::Loop::apply(const DaemonConfig& next) {
   customers_.configure(next.router.customers);
+  const std::scoped_lock held(worker_lock_);
   router_->reconfigure(for_router(next));
   DaemonConfig old = std::exchange(config_, next);
   config_.tun = std::move(old.tun);  // one that is no longer wanted has lost its routes, and goes with the process
@@ -113,6 +114,7 @@ void Daemon::Loop::listen_on(const Endpoint& listen) {
   try {
     socket_.move_to(listen);
     config_.listen = listen;
+    if (is_apart_) return;
     timer_.forget(old);
     timer_.wake_on(socket_.descriptor());
   } catch (const std::system_error& error) {  // the address has gone since it was tried
@@ -122,6 +124,7 @@ void Daemon::Loop::listen_on(const Endpoint& listen) {
 
 ProcessStatus Daemon::Loop::process() const {
   ProcessStatus process = measure_process();
+  const std::scoped_lock held(worker_lock_);
   process.threads = threads_;
   process.helped_batches = crew_.helped_batches();
   process.input_limit_bps = backpressure_.limit_bps();
@@ -147,10 +150,12 @@ ProcessStatus Daemon::Loop::process() const {
 pb::CustomerCounts Daemon::Loop::take_customer_counts() {
   pb::CustomerCounts counts = router_->take_customer_counts();
   if (!tun_) return counts;
-  const uint64_t undelivered = tun_->write_errors() + router_->counters().drops().at("spoofed");
-  edge_drops_.move_into(counts, {tun_->overflows(), undelivered}, [this](const wire::Address& source) {
-    return router_->customer_of(source, kernel_routes_.longest_route_to(source));
-  });
+  const uint64_t spoofed = router_->counters().drops().at("spoofed");
+  const std::scoped_lock held(worker_lock_);
+  edge_drops_.move_into(counts, {tun_->overflows(), tun_->write_errors() + spoofed},
+                        [this](const wire::Address& source) {
+                          return router_->customer_of(source, kernel_routes_.longest_route_to(source));
+                        });
   return counts;
 }
 

@@ -66,8 +66,9 @@ Crew::Outcome Daemon::Loop::carry(Batch& batch) {
 // The device comes before the clock, so that no packet is stamped with a time before a pause in which it came. As on
 // one thread, what neighbours have sent goes first.
 Crew::Outcome Daemon::Loop::read(Batch& batch) {
-  if (has_read_enough() || tun_fault_) return Crew::Outcome::kEnough;
-  if (tun_ && (std::exchange(is_shifts_first_, false) || socket_.was_emptied())) read_tun(batch);
+  const bool is_first = std::exchange(is_shifts_first_, false);
+  if (has_read_enough() || tun_fault_ || (!is_first && worker_lock_.is_wanted())) return Crew::Outcome::kEnough;
+  if (tun_ && (is_first || socket_.was_emptied())) read_tun(batch);
   batch.now = last_read_ = read_clock();
   batch.received = receive(batch.arrivals);
   batch.came = batch.now - socket_wait_;

@@ -10,7 +10,7 @@ void Daemon::Loop::store(uint64_t ticket, const std::string& key, const std::str
 
 void Daemon::Loop::on_stored(uint64_t ticket) {
   store_failing_ = false;
-  router_->on_stored(now_, stored_ticket_ = ticket);
+  router_->on_stored(controls_now(), stored_ticket_ = ticket);
   for (; !awaiting_disk_.empty() && awaiting_disk_.front().first <= ticket; awaiting_disk_.pop_front()) {
     awaiting_disk_.front().second(Json::object());
   }
@@ -20,7 +20,7 @@ void Daemon::Loop::on_stored(uint64_t ticket) {
 
 void Daemon::Loop::on_store_failed(const std::string& why) {
   if (std::exchange(store_failing_, true)) return;
-  router_->on_store_failed(now_, config_.state_dir.string() + ": " + why);
+  router_->on_store_failed(controls_now(), config_.state_dir.string() + ": " + why);
   for (const auto& [ticket, reply] : std::exchange(awaiting_disk_, {})) reply_when_stored(reply);
   timer_.wake_soon();
 }

@@ -17,7 +17,22 @@ constexpr Duration kLongestDiskWait = 50ms;
 }  // namespace
 
 Instant Daemon::Loop::turn() {
+  if (is_apart_) return controls_turn() ? Instant::max() : read_clock() + 1ms;
   notice_restore();
+  const bool socket_empty = read_inputs();
+  if (store_->is_overdue(now_)) on_store_failed("the disk does not answer");
+  wrapper_.before_poll(daemon_);
+  send_after(departures_ ? &*departures_ : nullptr,
+             [this] { store_->write_together([this] { router_->poll(now_); }); });
+  const Instant wanted = wrapper_.after_poll(daemon_);
+  flush();
+  tend_host();
+  size_crew();
+  return next_turn(socket_empty, wanted);
+}
+
+// True if it has emptied the socket.
+bool Daemon::Loop::read_inputs() {
   const Instant last_read = now_;
   if (tun_) tables_->on_turn(read_clock(), tun_->reads());
   const bool socket_empty = read_socket();
@@ -27,21 +42,31 @@ Instant Daemon::Loop::turn() {
   if (config_.batch == 0us && underlay_) forward();
   early_drop_.on_tun_read(now_, is_tun_empty_);
   if (tun_ && is_tun_empty_) tables_->on_tun_emptied();
-  if (store_->is_overdue(now_)) on_store_failed("the disk does not answer");
   edge_drops_.tell_ingresses([&](RouterId ingress, uint32_t packets) { router_->on_undelivered(ingress, packets); });
-  if (guard_) router_->on_spoofed(guard_->take_spoofed());
-  wrapper_.before_poll(daemon_);
-  send_after(departures_ ? &*departures_ : nullptr,
-             [this] { store_->write_together([this] { router_->poll(now_); }); });
-  const Instant wanted = wrapper_.after_poll(daemon_);
-  flush();
-  if (underlay_)
-    underlay_->poll(now_, router_->repaired_bytes(), [this] { return router_->status(Router::Detail::kNeighbors); });
-  if (probes_) probes_->poll(now_);
-  if (learned_) learned_->poll(now_, config_, *router_);
+  return socket_empty;
+}
+
+// After the control plane's poll.
+void Daemon::Loop::tend_host() {
+  const Instant now = controls_now();
+  std::vector<Buffer> link_probes;
+  {
+    const std::scoped_lock held(worker_lock_);
+    link_probes.swap(link_probes_);
+    if (guard_) router_->on_spoofed(guard_->take_spoofed());
+    if (underlay_)
+      underlay_->poll(now, router_->repaired_bytes(), [this] { return router_->status(Router::Detail::kNeighbors); });
+  }
+  if (probes_) {
+    for (const Buffer& datagram : link_probes) probes_->on_datagram(datagram);
+    probes_->poll(now);
+  }
+  if (learned_) learned_->poll(now, config_, *router_);
   save_new_evidence();
-  watchdog_.on_turn(now_);
-  size_crew();
+  watchdog_.on_turn(now);
+}
+
+Instant Daemon::Loop::next_turn(bool socket_empty, Instant wanted) const {
   if (!socket_empty || !is_tun_empty_) return now_;
   // With a TCP flow's whole window in a queue, nothing else would wake us.
   const bool hurries = config_.batch == 0us && router_->has_backlog();
@@ -54,7 +79,8 @@ bool Daemon::Loop::read_socket() {
   Instant relayed = began;
   size_t forwarded = 0;
   hosts_time_in_turn_ = 0s;
-  for (bytes_in_turn_ = 0; !has_read_enough();) {
+  for (bytes_in_turn_ = 0; !has_read_enough() && router_->may_forward();) {
+    worker_lock_.give_way();
     threads_ > 1 ? work_shift() : read_alone();
     if (underlay_) underlay_->answer_probes();
     if (config_.batch == 0us) press_back();  // one that batches shares its core, and so has no steady rate
@@ -138,7 +164,7 @@ size_t Daemon::Loop::sift(std::span<const UdpSocket::Datagram> received) {
     if (link && is_size_probe(datagram)) {
       underlay_->on_probe(neighbor ? from : *neighbors_.find(source, from.address), datagram);
     } else if (link && wire::LinkProbe::is_one(datagram)) {
-      probes_->on_datagram(datagram);
+      is_apart_ ? keep_for_control(datagram) : probes_->on_datagram(datagram);
     } else if (!backpressure_.discards(source, datagram.size()) && wrapper_.on_receive(neighbor, datagram)) {
       for_router_.push_back(datagram);
     }
@@ -153,6 +179,7 @@ void Daemon::Loop::forward() {
 }
 
 void Daemon::Loop::relay() {
+  if (is_apart_) return forward(), wake_control();
   if (const uint64_t ticket = store_->stored_ticket(); ticket > stored_ticket_) router_->on_stored(now_, ticket);
   send_after(nullptr, [this] { store_->write_together([this] { router_->relay(now_); }); });
 }
@@ -222,10 +249,7 @@ void Daemon::Loop::offer(Bytes packet, uint64_t read) {
   before_routes_ += !has_routes;
   if (!has_routes || !tables_->admits(now_, packet, read))
     return router_->on_packet_refused(packet, pb::Loss::NO_ROUTE);
-  const auto first_hop = [&] {
-    const Route route = router_->route_of(packet);
-    return route.size() > 1 ? std::optional(route[1]) : std::nullopt;
-  };
+  const auto first_hop = [&] { return router_->first_hop_of(packet); };
   const Bytes kept = early_drop_.filter(now_, packet, first_hop);
   kept.empty() ? router_->on_packet_refused(packet, pb::Loss::OVERLOAD) : router_->on_packet(now_, kept);
 }

@@ -10,7 +10,7 @@
 namespace tallymesh {
 namespace {
 
-constexpr Duration kIdlePeriod = kPollPeriod / 2;
+static_assert(2 * LoopTimer::kIdlePeriod <= kPollPeriod);
 constexpr Duration kCoarseBatch = 10ms;  // it can do with the whole milliseconds in which a sleep is given
 
 }  // namespace

@@ -20,6 +20,8 @@ inline Instant read_clock() { return instant_of(std::chrono::steady_clock::now()
 
 class LoopTimer {
  public:
+  static constexpr Duration kIdlePeriod = 10ms;
+
   // `turn` returns when it wants to run again at the latest.
   LoopTimer(asio::io_context& io, Duration batch, std::function<Instant()> turn);
 

@@ -17,7 +17,7 @@ struct Delays {
   bool is_own_admitted = false;        // the judge has
 };
 
-// The worker must be held for every call but sees_outage().
+// The worker must be held for every call but outage_seen_until() and is_whole().
 class Accounts {
  public:
   Accounts(control::Context& context, Penalty& penalty)
@@ -28,7 +28,7 @@ class Accounts {
   std::vector<count::Segment*> keep();
   // Whether a segment in use has lately had a link down at its turn. Only then does it matter by which segments reports
   // come.
-  bool sees_outage() const { return context_.clock.now() < outage_seen_until_; }
+  Instant outage_seen_until() const { return outage_seen_until_; }
   // Whether its links are all up, and have been since then.
   bool is_whole(const Route& route, Instant since = Instant::max()) const;
   // Copies into its closed entries what other parts would forget during an outage.

@@ -34,6 +34,10 @@ class CopyTester {
     size_t length = 0;
   };
   Copies copies(RouterId egress, CustomerId customer, size_t bytes);
+  // visit(egress, victims) for each whose packets may be copied.
+  void for_each_tried(const auto& visit) const {
+    for (const auto& [egress, copy_test] : copy_tests_) visit(egress, copy_test.victims);
+  }
 
   bool is_examining(RouterId egress) const { return copy_tests_.contains(egress); }
   bool is_testing_a_suspect(const Route& route) const;

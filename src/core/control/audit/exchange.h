@@ -45,7 +45,7 @@ class Exchange {
   void on_message(RouterId from, const pb::Exchange& message);
   void poll();
   Watchlist& watchlist() { return watchlist_; }
-  bool sees_outage() const { return accounts_.sees_outage(); }
+  Instant outage_seen_until() const { return accounts_.outage_seen_until(); }
   void forgive(RouterId router) {
     const auto held = context_.counts.hold();
     accounts_.forgive(router);

@@ -41,6 +41,9 @@ struct NeighborContext {
   ShownCertificates::Pool certificates{};
   boundary::SessionId last_session{};
   uint64_t sessions_opened = 0;
+  // These two spare a poll a look at every neighbour.
+  std::array<size_t, 4> in_state{};  // how many are, if that is not kDown
+  Instant handshakes_due{};          // the earliest
 };
 
 }  // namespace tallymesh::link

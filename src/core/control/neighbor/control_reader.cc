@@ -47,15 +47,20 @@ bool is_advertisement_of(RouterId router, const pb::Control& message) {
 
 void ControlReader::poll() {
   const auto& all = links_.all();
+  const uint64_t worth_a_look = std::exchange(unread_, 0) | links_.take_arrivals();
   double work = 0;
   for (size_t visited = 0; visited < all.size() && work < kWorkPerPoll; ++visited) {
-    link::Neighbor& neighbor = *all[next_reader_++ % all.size()];
+    const size_t place = next_reader_++ % all.size();
+    if ((worth_a_look & boundary::Links::bit_of(place)) == 0) continue;
+    link::Neighbor& neighbor = *all[place];
     while (neighbor.inbox() && work < kWorkPerPoll && neighbor.work().has_room(clock_.now())) {
       const auto taken = take_next(neighbor);
       if (!taken) break;
       work += *taken;
     }
+    if (neighbor.inbox()) unread_ |= boundary::Links::bit_of(place);
   }
+  if (work >= kWorkPerPoll) unread_ |= worth_a_look;
 }
 
 // Returns the work that it took, or nothing if more of the message must come first.

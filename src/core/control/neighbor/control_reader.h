@@ -37,6 +37,7 @@ class ControlReader {
   Dispatch dispatch_;
   OnFlooder on_flooder_;
   size_t next_reader_ = 0;
+  uint64_t unread_ = 0;  // as Neighbors::take_arrivals
 };
 
 }  // namespace tallymesh

@@ -34,6 +34,7 @@ void Neighbor::on(const boundary::HandshakeMessage& event) {
 void Neighbor::on(const boundary::LinkChanged& event) {
   if (event.link.session != session_) return;
   if (event.link.state == State::kDown) return on_closed(event.why);
+  enter(event.link.state);
   known_ = event.link;
   if (state() == State::kUp) context_.listener.on_link_up(neighbor_);
   if (state() != State::kSyncing) return;
@@ -48,12 +49,6 @@ void Neighbor::take_report() {
   copy_->report = link->report();
   copy_->unsent_bytes = link->unsent_bytes();
   if (Inbox* arrived = has_session() ? link->inbox(known_.session) : nullptr) copy_->inbox.take_from(*arrived);
-}
-
-Inbox* Neighbor::inbox() {
-  if (!has_session()) return nullptr;
-  if (!copy_) return link_->inbox(known_.session);
-  return copy_->inbox.has_unread() ? &copy_->inbox : nullptr;
 }
 
 // The command goes first, so that nothing which the news brings about can get into the session.
@@ -73,10 +68,16 @@ void Neighbor::on_closed(std::string_view why) {
 
 void Neighbor::end_session(std::string_view why) {
   session_.reset();
-  handshake_due_ = {};
+  handshake_due_ = context_.handshakes_due = {};
   shown_to_it_ = shown_by_it_ = ShownCertificates(&context_.certificates);
   if (copy_) *copy_ = {};
-  if (std::exchange(known_.state, State::kDown) == State::kUp) context_.listener.on_link_down(neighbor_, why);
+  if (enter(State::kDown) == State::kUp) context_.listener.on_link_down(neighbor_, why);
+}
+
+State Neighbor::enter(State state) {
+  if (has_session()) --context_.in_state.at(static_cast<size_t>(known_.state));
+  if (state != State::kDown) ++context_.in_state.at(static_cast<size_t>(state));
+  return std::exchange(known_.state, state);
 }
 
 void Neighbor::on_waste() {

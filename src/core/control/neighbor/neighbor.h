@@ -7,7 +7,6 @@
 
 #include <memory>
 
-#include "base/prefetch.h"
 #include "boundary/events.h"
 #include "boundary/remote.h"
 #include "control/neighbor/awaited.h"
@@ -19,10 +18,10 @@ class Neighbor {
  public:
   Neighbor(NeighborContext& context, RouterId neighbor, boundary::Remote<boundary::Link> link);
 
-  // See base/prefetch.h.
-  void prefetch() const { prefetch_memory(this, bytes_between(this, &known_.opened)); }
-  void tend_handshake() {
+  // Returns when that is next due.
+  Instant tend_handshake() {
     if (context_.clock.now() >= handshake_due_) poll_handshake();
+    return handshake_due_;
   }
   void on(const boundary::HandshakeMessage& event);
   void on(const boundary::OtherVersion& /*event*/) { handshake_.on_other_version(); }
@@ -39,19 +38,24 @@ class Neighbor {
   uint32_t peer_generation() const { return known_.peer.generation; }
   wire::FeatureSet peer_features() const { return known_.peer_features; }
   bool was_up_since(Instant since) const { return known_.was_up_since(since); }
-  // And its ends have remembered the same since. As the clock stood then: its later slews change nothing.
+  // And its ends have remembered the same since. As the clock stood then: its later slews change nothing. The worker
+  // is asked, as it ends a session when it finds that they have not, and that news may be on its way.
   bool came_up_before(MeshTime time) const {
-    return state() == State::kUp && known_.came_up < time && !link_->is_in_doubt(time);
+    return state() == State::kUp && known_.came_up < time && link_->is_checked_since(known_.session, time);
   }
 
-  boundary::LinkReport report() const { return copy_ ? copy_->report : link_->report(); }
+  boundary::LinkReport report() const { return copy_ ? copy_->report : link_.at_hand().report(); }
   // Empty when down.
   std::optional<ClockReading> clock_reading() const { return has_session() ? report().clock_reading : std::nullopt; }
   bool is_up_in_doubt() const { return state() == State::kUp && report().is_up_in_doubt; }
   bool has_room() const { return has_session() && unsent_bytes() < kStreamRoom; }
   bool has_unsent() const { return unsent_bytes() > 0; }
   // Null if nothing waits to be read.
-  Inbox* inbox();
+  Inbox* inbox() {
+    if (!has_session()) return nullptr;
+    if (!copy_) return link_.at_hand().inbox(known_.session);
+    return copy_->inbox.has_unread() ? &copy_->inbox : nullptr;
+  }
   // For all else. But close() is here.
   const boundary::Remote<boundary::Link>& link() const { return link_; }
 
@@ -84,7 +88,8 @@ class Neighbor {
     Inbox inbox;
   };
 
-  size_t unsent_bytes() const { return copy_ ? copy_->unsent_bytes : link_->unsent_bytes(); }
+  size_t unsent_bytes() const { return copy_ ? copy_->unsent_bytes : link_.at_hand().unsent_bytes(); }
+  State enter(State state);  // returns the last
   void poll_handshake();
   void complain();
   bool post(const boundary::Send& command);

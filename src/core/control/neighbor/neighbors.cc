@@ -1,5 +1,7 @@
 #include "control/neighbor/neighbors.h"
 
+#include <numeric>
+
 #include "wire/packed_exchange.h"
 
 namespace tallymesh::link {
@@ -23,6 +25,7 @@ void Neighbors::follow_certificate() {
   links->match_certificate();
   std::vector<std::unique_ptr<Neighbor>> old = std::exchange(all_, {});
   places_.clear();
+  context_.handshakes_due = {};
   for (const auto& terms : certified) {
     const RouterId id = terms.neighbor;
     const auto kept = std::ranges::find_if(old, [&](const auto& one) { return one && one->neighbor() == id; });
@@ -38,10 +41,6 @@ void Neighbors::set_caught_up() {
   links_.tell(&boundary::Links::set_caught_up);
 }
 
-void Neighbors::prefetch() const {
-  for (const auto& one : all_) one->prefetch();
-}
-
 void Neighbors::take_reports() {
   const auto links = links_.hold();
   *overload_ = links->overload();
@@ -49,7 +48,12 @@ void Neighbors::take_reports() {
 }
 
 void Neighbors::tend_handshakes() {
-  for (const auto& one : all_) one->tend_handshake();
+  if (context_.clock.now() < context_.handshakes_due) return;
+  context_.handshakes_due = Instant::max();
+  for (const auto& one : all_) {
+    const Instant due = one->tend_handshake();
+    context_.handshakes_due = std::min(context_.handshakes_due, due);
+  }
 }
 
 bool Neighbors::send(RouterId to, const pb::Control& message, const Route& segment) {
@@ -115,7 +119,8 @@ void Neighbors::on_discarded_by(RouterId neighbor) const {
 }
 
 size_t Neighbors::count_at_least(State state) const {
-  return std::ranges::count_if(all_, [&](const auto& one) { return one->state() >= state; });
+  if (state == State::kDown) return all_.size();
+  return std::reduce(context_.in_state.begin() + static_cast<ptrdiff_t>(state), context_.in_state.end());
 }
 
 size_t Neighbors::count_answered() const { return std::ranges::count_if(all_, &Neighbor::has_answered); }

@@ -22,10 +22,10 @@ class Neighbors final : public boundary::LinkEvents {
   void set_filter(Filter filter) { filter_ = std::move(filter); }
   void set_caught_up();
 
-  // Before a turn that begins with cold caches: see base/prefetch.h.
-  void prefetch() const;
   // Before a turn, from a worker that runs apart, and after its events.
   void take_reports();
+  // As boundary::Links's, but it may name any.
+  uint64_t take_arrivals() { return links_.is_apart() ? UINT64_MAX : links_.at_hand().take_arrivals(); }
   // Early in a poll.
   void tell_of_shortage();
   // After all else, but before the worker polls its links.

@@ -19,18 +19,7 @@ void PrefixOwners::follow(const routing::Topology& topology, size_t most) {
     const RouterId router = wire::router_id(last_);
     if (const auto& served = topology.node(router).certificate; entered_[last_] != served) enter(router, served);
   }
-}
-
-bool PrefixOwners::is_in_a_hole(const wire::Address& address, RouterId owner) const {
-  const auto holes = more_specifics_.find(owner);
-  if (holes == more_specifics_.end()) return false;
-  const auto length = holes->second.longest_match(address);
-  return length && length > table_.longest_match(address);
-}
-
-bool PrefixOwners::has_way_in(const wire::Address& address, RouterId ingress) const {
-  const auto sources = source_prefixes_.find(ingress);
-  return sources != source_prefixes_.end() && sources->second.find(address);
+  if (unchecked_ == 0) complete_for_ = certificates_seen_;
 }
 
 void PrefixOwners::enter(RouterId router, std::shared_ptr<const wire::Certificate> certificate) {

@@ -4,27 +4,17 @@
 
 #include <map>
 
+#include "boundary/prefixes.h"
 #include "control/routing/topology.h"
 
 namespace tallymesh::forward {
 
-class PrefixOwners {
+class PrefixOwners : public Prefixes {
  public:
-  using Owners = absl::InlinedVector<RouterId, 1>;
-
   // Catches up with the map, for at most so many routers.
   void follow(const routing::Topology& topology, size_t most = SIZE_MAX);
 
-  // Without the claims that a later certificate has withdrawn.
-  const wire::PrefixTable<Owners>& table() const { return table_; }
-  // For the owner of the address's longest prefix: whether a longer one is another's, which the map lacks.
-  bool is_in_a_hole(const wire::Address& address, RouterId owner) const;
-  // Whether the address is among that router's `source_prefixes`.
-  bool has_way_in(const wire::Address& address, RouterId ingress) const;
-
  private:
-  using Sets = std::map<RouterId, wire::PrefixTable<bool>>;  // few routers have one
-
   void enter(RouterId router, std::shared_ptr<const wire::Certificate> certificate);
   void remove_claims(RouterId router, const pb::Certificate& says);
   void add_claims(RouterId router, const pb::Certificate& says);
@@ -36,11 +26,8 @@ class PrefixOwners {
   size_t unchecked_ = 0;  // routers since then, from the one after `last_` on
   size_t last_ = 0;
   std::vector<std::shared_ptr<const wire::Certificate>> entered_;  // by router
-  wire::PrefixTable<Owners> table_;
   // By the former owner, and then by the router whose certificate says so: the serial of its latest withdrawal.
   std::map<RouterId, std::map<RouterId, uint32_t>> withdrawals_;
-  Sets more_specifics_;
-  Sets source_prefixes_;
 };
 
 }  // namespace tallymesh::forward

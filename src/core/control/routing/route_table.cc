@@ -86,12 +86,17 @@ void RouteTable::on_excluded_set_changed(bool has_blame_changed) {
   if (has_blame_changed || patience_ == 0s) topology_revision_.reset();
 }
 
-void RouteTable::refresh() {
-  const bool has_changed = topology_revision_ != topology_.revision() || is_stale_;
-  if (!has_changed && !has_more_blame_) return;
+bool RouteTable::is_refresh_due() const {
+  if (has_more_blame_ || !has_changed()) return has_more_blame_;
   const Duration spacing = std::clamp(std::max<Duration>(patience_, kRefreshSpacingPerRouter * topology_.size()),
                                       kRefreshSpacing, kWidestRefreshSpacing);
-  if (!std::exchange(has_more_blame_, false) && topology_revision_ && clock_.now() - refreshed_ < spacing) return;
+  return !topology_revision_ || clock_.now() - refreshed_ >= spacing;
+}
+
+void RouteTable::refresh() {
+  if (!is_refresh_due()) return;
+  const bool has_changed = this->has_changed();
+  has_more_blame_ = false;
   is_stale_ = false;
   topology_revision_ = topology_.revision();
   refreshed_ = clock_.now();

@@ -54,6 +54,8 @@ class RouteTable {
 
   // Grows whenever common(), lenient() or shortest() might change.
   uint64_t revision() { return refresh(), revision_; }
+  // What that would return, without its work.
+  uint64_t next_revision() const { return revision_ + is_refresh_due(); }
   // Whether nothing but more blame has come since that revision. Then a route to that egress which is not barred is as
   // good as it was. But a conviction frees the accused links of its router for that router's own traffic.
   bool has_only_barred_since(uint64_t revision, RouterId egress) const {
@@ -108,6 +110,8 @@ class RouteTable {
   const verdict::ExcludedSet& excluded() const { return excluded_; }
 
  private:
+  bool has_changed() const { return topology_revision_ != topology_.revision() || is_stale_; }
+  bool is_refresh_due() const;
   void refresh();
   void note_new_links();
   void add_drains(Avoid& avoid) const;

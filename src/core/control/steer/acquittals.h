@@ -27,6 +27,10 @@ class Acquittals {
   void begin(const Route& route, std::vector<RouterId> suspects, double bps, double loss);
 
   bool is_trying(RouterId egress) const { return !running_.empty() && running_.contains(egress); }
+  // visit(egress) for each whose packets may be copied.
+  void for_each_tried(const auto& visit) const {
+    for (const auto& [egress, trial] : running_) visit(egress);
+  }
   // Asked for each packet of a victim while that holds: the route for a copy of it, or null.
   const Route* route_of_copy(RouterId egress, size_t bytes);
   // Returns the routers that this copy has acquitted. One that is no victim's can only count against them.

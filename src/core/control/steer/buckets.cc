@@ -51,7 +51,8 @@ void Buckets::divide() {
     bucket.candidate.clear();
     bucket.is_finest = buckets_.size() * limits::kFanOut >= limits::kMostBuckets;
   }
-  const std::vector<Bucket> parents = buckets_;
+  std::vector<Bucket> parents = buckets_;
+  for (Bucket& parent : parents) parent.bytes = 0;  // those are measured once, with the first part
   while (buckets_.size() < limits::kFanOut * parents.size()) buckets_.insert(end(), parents.begin(), parents.end());
 }
 
@@ -63,6 +64,7 @@ void Buckets::split(Instant now, size_t index) {
   whole.patience = 0;
   for (size_t next = 1; next < limits::kMostWays; ++next) {
     const Bucket before = std::exchange(part(index, next), whole);
+    part(index, next).bytes = before.bytes;
     part(index, next).bps += before.bps;
     part(index, next).is_split = before.is_split;
     part(index, next).join_wait = before.join_wait;
@@ -113,7 +115,7 @@ bool Buckets::is_part(size_t index) const {
   return false;
 }
 
-void Buckets::try_to_join(Instant now, size_t index, double small_bps) {
+bool Buckets::try_to_join(Instant now, size_t index, double small_bps) {
   Bucket& whole = buckets_[index];
   double bps = 0;
   bool is_settled = true;
@@ -123,6 +125,7 @@ void Buckets::try_to_join(Instant now, size_t index, double small_bps) {
     is_settled &= other.route == whole.route && other.loss.recent(now) < limits::kToleratedLoss;
   }
   if (is_settled || bps <= small_bps) whole.is_split = false;
+  return !whole.is_split;
 }
 
 }  // namespace tallymesh::steer

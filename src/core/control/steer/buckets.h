@@ -6,6 +6,7 @@
 
 #include "base/limits.h"
 #include "base/prefetch.h"
+#include "boundary/routes.h"
 #include "control/routing/paths.h"
 #include "control/steer/prices.h"
 
@@ -69,23 +70,11 @@ class Buckets {
     if (buckets_.empty()) buckets_.emplace_back().patience = patience;
   }
 
-  // The id does not change when the buckets are divided.
-  static count::BucketId id_of(uint32_t flow) { return flow % limits::kMostBuckets; }
+  static count::BucketId id_of(uint32_t flow) { return boundary::bucket_of(flow); }
   size_t index_of(count::BucketId id) const { return id & (buckets_.size() - 1); }
-  // Counts a packet, and says which bucket takes it.
-  count::BucketId take(uint32_t flow, size_t bytes) {
-    count::BucketId id = id_of(flow);
-    if (buckets_[index_of(id)].is_split) id = id_of(id + turn_++ % limits::kMostWays);
-    Bucket& bucket = buckets_[index_of(id)];
-    bucket.bytes += bytes + wire::packet_overhead(bucket.route.size());
-    ++packets_;
-    return id;
-  }
-  // Fetches ahead for that.
-  void prefetch(uint32_t flow) const {
-    if (buckets_.empty()) return;
-    const Bucket& bucket = buckets_[index_of(id_of(flow))];
-    prefetch_memory(&bucket, bytes_between(&bucket, &bucket.is_away));
+  void add(const boundary::Usage::Count& count) {
+    buckets_[index_of(count.bucket)].bytes += count.bytes;
+    packets_ += count.packets;
   }
   void prefetch_candidates() const {
     for (const Bucket& bucket : buckets_) prefetch_memory(&bucket, bytes_between(&bucket, &bucket.probed));
@@ -113,8 +102,8 @@ class Buckets {
   std::array<Prices::Part, limits::kMostWays> parts_of(size_t index) const;
   // Whether it holds little but a part of a split flow. To split it again would only put the other parts on its route.
   bool is_part(size_t index) const;
-  // If its parts all take one route and lose nothing, or have shrunk to `small_bps` together.
-  void try_to_join(Instant now, size_t index, double small_bps);
+  // If its parts all take one route and lose nothing, or have shrunk to `small_bps` together. True if it has.
+  bool try_to_join(Instant now, size_t index, double small_bps);
 
   Bucket& operator[](size_t index) { return buckets_[index]; }
   const Bucket& operator[](size_t index) const { return buckets_[index]; }
@@ -131,7 +120,6 @@ class Buckets {
   uint32_t packets_ = 0;  // since they were last measured
   double rate_ = 0;       // packets a second
   double bps_ = 0;
-  uint8_t turn_ = 0;
   Instant measured_;
 };
 

@@ -118,6 +118,7 @@ bool Claims::waits_behind_a_surge(const Watch& watch) {
 void Claims::end(RouterId egress, CustomerId customer) {
   if (claims_.contains(egress))
     std::erase_if(claims_[egress], [&](const Claim& one) { return one.whose.customer == customer; });
+  on_change_(egress);
 }
 
 void Claims::add(RouterId egress, Whose whose, bool is_harmed) {
@@ -130,6 +131,15 @@ void Claims::add(RouterId egress, Whose whose, bool is_harmed) {
   }
   if (claims.size() == limits::kMostClaims) claims.erase(std::ranges::min_element(claims, {}, &Claim::used));
   claims.push_back({whose, until, clock_.now(), is_harmed ? until : rescued_until});
+  on_change_(egress);
+}
+
+std::vector<boundary::SetRoutes::Claim> Claims::all_for(RouterId egress) const {
+  std::vector<boundary::SetRoutes::Claim> all;
+  if (const auto known = claims_.find(egress); known != claims_.end()) {
+    for (const Claim& claim : known->second) all.push_back({claim.whose, claim.rescued_until});
+  }
+  return all;
 }
 
 bool Claims::has_rescued(RouterId egress, std::optional<CustomerId> customer) const {
@@ -155,7 +165,7 @@ void Claims::forget_old() {
   const Instant now = clock_.now();
   losses_.erase_if([&](const auto& entry) { return now - entry.second.last_loss > limits::kPenaltyHalfLife; });
   for (const auto& [egress, claims] : claims_.in_order()) {
-    std::erase_if(claims, [&](const Claim& claim) { return claim.until <= now; });
+    if (std::erase_if(claims, [&](const Claim& claim) { return claim.until <= now; }) > 0) on_change_(egress);
   }
   claims_.erase_if([](const auto& entry) { return entry.second.empty(); });
 }

@@ -10,7 +10,7 @@
 #include "base/clock.h"
 #include "base/hash_map.h"
 #include "base/prefetch.h"
-#include "boundary/outcomes.h"
+#include "boundary/routes.h"
 
 namespace tallymesh::steer {
 
@@ -19,14 +19,7 @@ class Claims {
   // Whether what goes to the route's egress has no way round the router at that position, and fits within its
   // guaranteed rate.
   using Fits = std::function<bool(const Route&, size_t position)>;
-  // One customer's packets, or one flow's.
-  struct Whose {
-    CustomerId customer;
-    std::optional<uint32_t> flow{};
-
-    bool operator==(const Whose&) const = default;
-    bool includes(CustomerId of, uint32_t in) const { return customer == of && flow.value_or(in) == in; }
-  };
+  using Whose = boundary::Whose;
   // Of the router at that position, whose queue goes on dropping a victim's packets.
   struct Doubt {
     size_t position;
@@ -44,17 +37,17 @@ class Claims {
   void on_suspicion(const Route& route);
   void forget_old();
 
-  // Asked for each packet. When there is no room for another claim, the one that has been idle longest gives way.
+  // The listener hears of each egress whose claims change.
+  void set_on_change(std::function<void(RouterId egress)> listener) { on_change_ = std::move(listener); }
+  std::vector<boundary::SetRoutes::Claim> all_for(RouterId egress) const;
+  // For packets that have been sent. When there is no room for another claim, the one that has been idle longest gives
+  // way.
   bool covers(RouterId egress, CustomerId customer, uint32_t flow);
-  void prefetch(RouterId egress) const {
-    if (const auto known = claims_.find(egress); known != claims_.end())
-      prefetch_memory(known->second.data(), std::span(known->second).size_bytes());
-  }
   // Whether a trace has found that customer, or any, harmed. Full links make claims too, and in a long overload
   // thousands.
   bool has_rescued(RouterId egress, std::optional<CustomerId> customer = {}) const;
-  // Whether the line of the rescued has lately overflowed, as it does when one of them surges. All egresses share it.
-  bool are_the_rescued_crowded() const { return clock_.now() < crowded_until_; }
+  // The line of the rescued has lately overflowed, as it does when one of them surges. All egresses share it.
+  Instant rescued_crowded_until() const { return crowded_until_; }
   // For the operator: visit(egress, customer, flow or nothing, until).
   template <typename Visit>
   void for_each(Visit visit) const {
@@ -105,6 +98,7 @@ class Claims {
 
   const Clock& clock_;
   Fits fits_;
+  std::function<void(RouterId)> on_change_ = [](RouterId) {};
   HashMap<Route, Losses> losses_;
   HashMap<RouterId, std::vector<Claim>> claims_;  // by egress, the oldest first
   Instant crowded_until_ = Instant::never();

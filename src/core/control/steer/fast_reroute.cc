@@ -20,32 +20,21 @@ constexpr routing::Penalty kSilent = routing::kShared / 16;  // more than any le
 }  // namespace
 
 FastReroute::FastReroute(const control::Context& context, routing::RouteTable& table, steer::Steering& steering,
-                         const count::SentRuns& tallies, const RouteFilter& filter, RecentPackets& recent, size_t mtu,
-                         Handover::Send send)
+                         OnChange on_change)
     : clock_(context.clock),
       counters_(context.counters),
       table_(table),
       suspects_(steering.suspects()),
       links_(context.links),
-      tallies_(tallies),
-      recent_(recent),
-      handover_(
-          context.topology, steering, tallies, filter, recent, mtu,
-          [this, &steering](RouterId egress, count::BucketId bucket) {
-            const Route chosen = steering.route_of(egress, bucket);
-            return chosen.empty() ? chosen : look_up(chosen, bucket);
-          },
-          std::move(send)),
+      handover_(context.topology, steering.prices()),
+      on_change_(std::move(on_change)),
       hold_(context.links.longest_dead_time()) {
   steering.set_on_left([this](const Route& route) { on_left(route); });
 }
 
 // A link may take all of the hold to fail, and the notice must then come back. But an overload makes links fail that
 // have lost nothing, and long repeats would feed it.
-void FastReroute::poll() {
-  recent_.set_memory(RecentPackets::kShortMemory + (is_overloaded() ? 0s : hold_));
-  handover_.resend();
-}
+Duration FastReroute::keep_longer() const { return is_overloaded() ? 0s : hold_; }
 
 // The first link of a dead router to go down may leave steering with another of its links, or of its site's.
 bool FastReroute::Reroute::covers(const Route& chosen, count::BucketId bucket, const std::set<RouterId>& dark) const {
@@ -55,24 +44,26 @@ bool FastReroute::Reroute::covers(const Route& chosen, count::BucketId bucket, c
   return chosen == route || (buckets[bucket] && hop.second != route.back() && std::ranges::any_of(chosen, is_lost_too));
 }
 
-void FastReroute::on_notice(const wire::Notice& notice) {
+void FastReroute::on(const boundary::Silence& event) {
+  const wire::Notice& notice = event.notice;
   const Instant now = clock_.now();
   if (sweeps_.due(now)) forget_old();
   const Route& route = notice.route;
   const Hop hop{route[notice.position], route[notice.position + 1]};
   std::vector<Reroute>& all = by_egress_[route.back()];
   Reroute* own = find(route);
+  on_change_(route.back());
   if (!notice.is_silent) {
     silent_until_.erase(hop);
     if (own && own->hop == hop) end(*own);
-    return handover_.resend();
+    return;
   }
   if (!own) own = &all.emplace_back(Reroute{route, TokenBucket(kReroutedShare / seconds(hold_), kReroutesInHand)});
   if (now < own->until) return;
   if (now >= own->stranded_until + hold_ / 2 || own->hop != hop) own->silent_since = now;
   if (now >= own->stranded_until) {
     const Duration waited = wire::between(notice.stranded, wire::header_time(clock_.packet_time()));
-    const Duration flight = tallies_.flight_time(route);
+    const Duration flight = event.flight;
     // A quick backup would also overtake those that have passed the silent router, and are still on their way. And
     // routers beyond it may have died with it, and with those that were on their way then.
     const bool has_transit_beyond = notice.position + size_t{3} < route.size();
@@ -82,7 +73,7 @@ void FastReroute::on_notice(const wire::Notice& notice) {
   own->stranded_until = now + hold_;
   own->hop = hop;
   if (!is_failure_put_off(*own) && !own->budget.take(now)) return;
-  begin(*own);
+  begin(*own, event.kept_after);
   for (Reroute& other : all) {
     if (other.backup != route) continue;
     other.backup.clear();
@@ -90,9 +81,7 @@ void FastReroute::on_notice(const wire::Notice& notice) {
     other.backups_lost += is_egress_dead ? kMostBackups : 1;
     other.check_at = now;
   }
-  // The next packet may never come: TCP waits for those that are stranded.
   leave(route, 0s);
-  handover_.resend();
 }
 
 // Amid stalls a link outlasts the hold, and stalls may have used up the budget. A crash must not cost more for that.
@@ -101,7 +90,7 @@ bool FastReroute::is_failure_put_off(const Reroute& reroute) const {
          clock_.now() >= reroute.silent_since + hold_;
 }
 
-void FastReroute::begin(Reroute& reroute) {
+void FastReroute::begin(Reroute& reroute, Instant kept_after) {
   set_backup(reroute, {});
   const Instant until = clock_.now() + hold_;
   reroute = {.route = reroute.route,
@@ -111,11 +100,12 @@ void FastReroute::begin(Reroute& reroute) {
              .stranded_until = until,
              .stranded_since = reroute.stranded_since,
              .silent_since = reroute.silent_since,
-             .has_stranded = recent_.has_all_since(reroute.stranded_since)};
-  busy_until_ = until + hold_;  // for the way back
+             .has_stranded = reroute.stranded_since > kept_after};
   if (std::exchange(silent_until_[reroute.hop], until) > clock_.now()) return;
   tree_revision_ = 0;
-  dark_ = routing::sites_with_two_of(table_.topology(), silent_routers());
+  const auto was_dark = std::exchange(dark_, routing::sites_with_two_of(table_.topology(), silent_routers()));
+  if (dark_ == was_dark) return;
+  for (const auto& [egress, all] : by_egress_) on_change_(egress);
 }
 
 void FastReroute::end(Reroute& reroute) {
@@ -140,7 +130,7 @@ void FastReroute::set_backup(Reroute& reroute, Route backup) {
 
 void FastReroute::on_left(const Route& route) {
   if (!table_.topology().drains().empty()) planned_until_ = clock_.now() + limits::kLongProbation;  // and its undoing
-  if (!recent_.has_any(route.back()) || is_overloaded()) return;
+  if (is_overloaded()) return;
   const auto cause = clock_.now() < planned_until_ ? Handover::Cause::kPlannedWork : Handover::Cause::kFault;
   leave(route, 0s, cause);
   if (const Reroute* own = find(route); own && !own->backup.empty()) leave(own->backup, limits::kQueueTime, cause);
@@ -149,12 +139,13 @@ void FastReroute::on_left(const Route& route) {
 // The news of a failure may outrun its notice.
 void FastReroute::leave(const Route& way, Duration queueing, Handover::Cause cause) {
   if (const Reroute* own = find(way); own && clock_.now() < own->stranded_until) {
-    if (own->has_stranded || !is_overloaded()) handover_.leave(way, own->stranded_since, cause);
+    if (own->has_stranded || !is_overloaded()) handover_.leave({way, own->stranded_since}, cause);
     return;
   }
-  const Duration flight = tallies_.flight_time(way) + queueing + kAckedTail;
   const bool has_failed = !routing::is_up(table_.topology(), way) && !is_overloaded();
-  handover_.leave(way, clock_.now() - (has_failed ? 2 * flight + hold_ / 2 : flight), cause);
+  const int flights = has_failed ? 2 : 1;
+  const Duration beyond = flights * (queueing + kAckedTail) + (has_failed ? hold_ / 2 : 0s);
+  handover_.leave({way, clock_.now() - beyond, flights}, cause);
 }
 
 void FastReroute::forget_old() {
@@ -164,21 +155,31 @@ void FastReroute::forget_old() {
   std::erase_if(silent_until_, [&](const auto& one) { return one.second <= clock_.now(); });
 }
 
-const Route& FastReroute::hand_over_to(const Route& chosen, count::BucketId bucket) {
-  if (const Route& way = look_up(chosen, bucket); !handover_.is_due()) return way;
-  handover_.resend();
-  return look_up(chosen, bucket);
+void FastReroute::reroute(boundary::SetRoutes& routes) {
+  if (const auto all = by_egress_.find(routes.egress); all != by_egress_.end()) put_backups(all->second, routes);
+  handover_.add_to(routes);
 }
 
-const Route& FastReroute::look_up(const Route& chosen, count::BucketId bucket) {
-  const auto all = by_egress_.find(chosen.back());
-  if (all == by_egress_.end()) return chosen;
-  for (Reroute& reroute : all->second) {
+void FastReroute::put_backups(std::vector<Reroute>& all, boundary::SetRoutes& routes) {
+  for (size_t index = 0; index < routes.buckets.size(); ++index) {
+    Route& route = routes.buckets[index].route;
+    if (!route.empty()) route = Route(look_up(all, route, static_cast<count::BucketId>(index), routes.buckets.size()));
+  }
+  for (const Reroute& one : all) {
+    if (clock_.now() >= one.until) continue;
+    routes.until = std::min({routes.until, one.until, clock_.now() < one.check_at ? one.check_at : one.until});
+  }
+}
+
+// The bucket is one of so many.
+const Route& FastReroute::look_up(std::vector<Reroute>& all, const Route& chosen, count::BucketId bucket,
+                                  size_t buckets) {
+  for (Reroute& reroute : all) {
     if (clock_.now() >= reroute.until && !reroute.backup.empty()) set_backup(reroute, {});
     if (clock_.now() >= reroute.until || !reroute.covers(chosen, bucket, dark_)) continue;
     if (clock_.now() >= reroute.check_at || reroute.revision != table_.revision()) check_backup(reroute);
     if (reroute.backup.empty()) continue;
-    reroute.buckets[bucket] = true;
+    for (size_t id = bucket; id < limits::kMostBuckets; id += buckets) reroute.buckets[id] = true;
     return reroute.backup;
   }
   return chosen;

@@ -10,28 +10,28 @@
 #include <bitset>
 
 #include "base/pacing.h"
-#include "boundary/outcomes.h"
+#include "boundary/events.h"
 #include "control/context.h"
 #include "control/routing/route_table.h"
 #include "control/steer/handover.h"
 #include "control/steer/steering.h"
-#include "wire/notice.h"
 
 namespace tallymesh::forward {
 
 class FastReroute {
  public:
-  FastReroute(const control::Context& context, routing::RouteTable& table, steer::Steering& steering,
-              const count::SentRuns& tallies, const RouteFilter& filter, RecentPackets& recent, size_t mtu,
-              Handover::Send send);
+  using OnChange = std::function<void(RouterId egress)>;  // for which reroute() would give another answer
 
-  // Its route is one that this ingress uses.
-  void on_notice(const wire::Notice& notice);
-  // For each customer's packet: the route that steering chose, or its backup. Valid until the next call of anything.
-  const Route& route_for(const Route& chosen, count::BucketId bucket) {
-    return clock_.now() < busy_until_ || handover_.is_due() ? hand_over_to(chosen, bucket) : chosen;
-  }
-  void poll();
+  FastReroute(const control::Context& context, routing::RouteTable& table, steer::Steering& steering,
+              OnChange on_change);
+
+  void on(const boundary::Silence& event);
+  // Puts backups in the place of the routes that steering chose, and says until when they hold, and what is resent.
+  void reroute(boundary::SetRoutes& routes);
+  // As Handover's.
+  std::optional<RouterId> due() const { return handover_.due(); }
+  // As in boundary::SetConditions.
+  Duration keep_longer() const;
 
  private:
   using Hop = std::pair<RouterId, RouterId>;  // the router that tells, and the one that is silent
@@ -55,11 +55,11 @@ class FastReroute {
   };
 
   bool is_failure_put_off(const Reroute& reroute) const;
-  void begin(Reroute& reroute);
+  void begin(Reroute& reroute, Instant kept_after);
   void end(Reroute& reroute);
   void forget_old();
-  const Route& hand_over_to(const Route& chosen, count::BucketId bucket);
-  const Route& look_up(const Route& chosen, count::BucketId bucket);
+  void put_backups(std::vector<Reroute>& all, boundary::SetRoutes& routes);
+  const Route& look_up(std::vector<Reroute>& all, const Route& chosen, count::BucketId bucket, size_t buckets);
   void check_backup(Reroute& reroute);
   void set_backup(Reroute& reroute, Route backup);
   void on_left(const Route& route);
@@ -78,13 +78,11 @@ class FastReroute {
   routing::RouteTable& table_;
   const steer::Suspects& suspects_;
   const link::Neighbors& links_;
-  const count::SentRuns& tallies_;
-  RecentPackets& recent_;
   Handover handover_;
+  OnChange on_change_;
   Duration hold_;  // for which a notice is heeded at most
 
   std::map<RouterId, std::vector<Reroute>> by_egress_;  // until their budgets are whole again
-  Instant busy_until_{};
   Ticker sweeps_{10s};
 
   // Routers often fail together, so backups keep off all that any notice has named.

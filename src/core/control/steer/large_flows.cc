@@ -76,6 +76,7 @@ void Steering::try_to_join(Destination& known, size_t index, const Route& way) {
     if (bucket.route != way) move(bucket, way, known.primary_of(index + part), "a split flow fits one route again");
   }
   buckets.join(index);
+  on_change_(way.back());
 }
 
 }  // namespace tallymesh::steer

@@ -28,15 +28,6 @@ Steering::Steering(const wire::Self& self, const Clock& clock, crypto::Random& r
                    std::function<void(const Move&)> on_move)
     : self_(self), clock_(clock), random_(random), table_(table), on_move_(std::move(on_move)) {}
 
-Steering::Choice Steering::steer(RouterId egress, uint32_t flow, size_t bytes) {
-  Buckets& buckets = destination(egress).buckets;
-  const count::BucketId id = buckets.take(flow, bytes);
-  ++packets_;
-  const Route& route = buckets[buckets.index_of(id)].route;
-  if (route.empty()) table_.on_no_route(egress);
-  return {route, id};
-}
-
 const Route& Steering::route_of(RouterId egress, uint32_t flow) {
   const Buckets& buckets = destination(egress).buckets;
   return buckets[buckets.index_of(Buckets::id_of(flow))].route;
@@ -82,6 +73,7 @@ void Steering::leave_worse_routes(RouterId egress, Destination& destination) {
 // Returns the routes that buckets have left.
 std::vector<Route> Steering::check_routes(RouterId egress, Destination& destination) {
   destination.revision = table_.revision();
+  on_change_(egress);
   const routing::Topology& topology = table_.topology();
   Buckets& buckets = destination.buckets;
   for (const Bucket& bucket : buckets) check_for_relapse(bucket);
@@ -165,6 +157,7 @@ void Steering::check_for_relapse(const Bucket& bucket) {
 
 void Steering::check_all_routes() {
   for (Destination& destination : destinations_) destination.revision = 0;
+  ++checks_of_all_;
 }
 
 void Steering::on_suspicion(const audit::Incident& incident) {
@@ -245,7 +238,7 @@ void Steering::on_outcomes(const Route& route, std::span<const count::Outcome> o
 
 std::vector<Route> Steering::poll(bool is_lagging, bool is_cpu_scarce, bool is_amid_stalls) {
   const Instant now = clock_.now();
-  if (now - round_began_ < limits::kSteeringRound) return go_on();
+  if (!is_round_due()) return go_on();
   const Duration elapsed = now - std::exchange(round_began_, now);
   if (sweeps_.due(now)) sweep();
   if (!destinations_.empty() && table_.reachable() > surveyed_routers_) {
@@ -329,17 +322,19 @@ void Steering::tend(RouterId egress, std::vector<Look>& looks) {
   if (buckets.can_divide() && std::ranges::any_of(buckets, is_too_large)) {
     buckets.divide();
     for (Bucket& bucket : buckets) bucket.patience = draw_patience();
-    return;
+    return on_change_(egress);
   }
   for (size_t index = 0; index < buckets.size(); ++index) {
     Bucket& bucket = buckets[index];
-    if (bucket.is_split) buckets.try_to_join(clock_.now(), index, planner_.most_bps(bucket));
+    if (bucket.is_split && buckets.try_to_join(clock_.now(), index, planner_.most_bps(bucket))) on_change_(egress);
     if (bucket.is_split) prices_.on_parts(buckets.parts_of(index));
     if (bucket.is_split && clock_.now() >= bucket.join_at) joins_.emplace_back(egress, index);
     if (bucket.bps == 0) {
       // Nothing can get out of order, so it needs no probe.
       const Route& primary = known.primary_of(index);
-      if (bucket.is_away && !shunned_.is_worse(primary, bucket.route)) bucket.revert(table_.topology(), primary);
+      if (!bucket.is_away || shunned_.is_worse(primary, bucket.route)) continue;
+      bucket.revert(table_.topology(), primary);
+      on_change_(egress);
       continue;
     }
     const double pressure = bucket.pressure(clock_.now());
@@ -400,8 +395,10 @@ void Steering::look(const Look& look, std::vector<Route>& probes) {
   // Few buckets are so large, so they make no stampede. And it may take several probes to find room for one.
   if (is_large_and_loses(bucket) && !is_drowning(bucket)) bucket.patience /= kUrgency;
   if (found->empty()) return;
-  if (!known.buckets.can_divide() && !known.buckets.is_part(look.bucket) && must_split(bucket, *found, primary))
-    return known.buckets.split(clock_.now(), look.bucket);
+  if (!known.buckets.can_divide() && !known.buckets.is_part(look.bucket) && must_split(bucket, *found, primary)) {
+    known.buckets.split(clock_.now(), look.bucket);
+    return on_change_(look.egress);
+  }
   if (!planner_.is_better(*found, bucket, primary)) return;
   probe(bucket, *found, probes);
   prices_.on_probe(bucket.route, *found, bucket.bps);
@@ -469,6 +466,7 @@ void Steering::move(Bucket& bucket, const Route& to, const Route& primary, std::
   prices_.on_move(bucket.route, to, bucket.bps);
   on_move_({bucket.route, to, bucket.why, true});
   bucket.set_route(table_.topology(), to);
+  on_change_(to.back());
   bucket.patience = 0.25 + draw_patience();  // it takes time to learn how the new route fares
 }
 

@@ -24,10 +24,6 @@ namespace tallymesh::steer {
 
 class Steering final : public count::Observer, public audit::Investigation::Listener {
  public:
-  struct Choice {
-    const Route& route;  // empty if there is none. Valid until the next call of anything here
-    count::BucketId bucket;
-  };
   struct Move {
     const Route& from;
     const Route& to;
@@ -42,19 +38,20 @@ class Steering final : public count::Observer, public audit::Investigation::List
   // suspicion, which must not wait or add to the traffic. It may call nothing here.
   void set_on_left(std::function<void(const Route&)> listener) { on_left_ = std::move(listener); }
 
-  // For each customer's packet.
-  Choice steer(RouterId egress, uint32_t flow, size_t bytes);
-  // The route for a copy of it that tries a suspect, or null. Valid until the next call of anything here.
+  // The listener hears of each egress for which routes_to() would give another answer, unless revision() has grown.
+  // It may call nothing here.
+  void set_on_change(std::function<void(RouterId egress)> listener);
+  uint64_t revision() const { return table_.next_revision() + checks_of_all_; }
+  // For a packet that is about to go there.
+  boundary::SetRoutes routes_to(RouterId egress);
+  // It must come before each poll for which a round is due.
+  void on_usage(const boundary::Usage& usage);
+  bool is_round_due() const { return clock_.now() - round_began_ >= limits::kSteeringRound; }
+  // visit(egress) for each whose packets the next must be shown.
+  void for_each_tried(const auto& visit) const { trials_.for_each_tried(visit), acquittals_.for_each_tried(visit); }
+  // The route for a copy of a packet that tries a suspect, or null. Valid until the next call of anything here.
   const Route* route_of_copy(RouterId egress, CustomerId customer, uint32_t flow, size_t bytes);
-  // Two steps ahead of those: see base/prefetch.h.
-  void prefetch(RouterId egress) const {
-    if (number(egress) < destinations_.size()) prefetch_memory(destinations_[number(egress)]);
-  }
-  void prefetch(RouterId egress, uint32_t flow) const {
-    if (number(egress) < destinations_.size()) destinations_[number(egress)].buckets.prefetch(flow);
-    claims_.prefetch(egress);
-  }
-  // The same route without counting a packet; a question goes to a Forecast. A flow's hash will do for a bucket's id.
+  // A question goes to a Forecast. A flow's hash will do for a bucket's id.
   const Route& route_of(RouterId egress, uint32_t flow);
   // The one that it was last given, whatever has changed since. Empty if there was none.
   Route last_route_of(RouterId egress, uint32_t flow) const;
@@ -190,6 +187,8 @@ class Steering final : public count::Observer, public audit::Investigation::List
   routing::RouteTable& table_;
   std::function<void(const Move&)> on_move_;
   std::function<void(const Route&)> on_left_;
+  std::function<void(RouterId)> on_change_ = [](RouterId) {};
+  uint64_t checks_of_all_ = 0;
   Prices prices_{clock_, table_.topology()};
   Suspects suspects_;
   Shunned shunned_{self_.certificate, table_};

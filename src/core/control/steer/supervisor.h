@@ -1,53 +1,62 @@
-// The control plane's side of a Forwarder: it answers its questions, passes its events on, and gives it commands.
+// The control plane's side of a Forwarder: it fills its table, and passes its events on. See boundary/routes.h.
 #pragma once
 
 #include "control/audit/auditor.h"
-#include "control/routing/source_check.h"
+#include "control/routing/egress_lookup.h"
 #include "control/steer/fast_reroute.h"
 #include "control/steer/steering.h"
-#include "dataplane/forward/forwarder.h"
 
 namespace tallymesh::forward {
 
-class Supervisor final : public boundary::Questions, public boundary::PacketEvents {
+class Supervisor final : public boundary::PacketEvents {
  public:
-  Supervisor(Forwarder& forwarder, audit::Auditor& auditor, steer::Steering& steering, routing::RouteTable& table,
-             EgressLookup egresses);
+  using Alarm = std::function<void(const std::string&)>;
 
+  Supervisor(boundary::Remote<boundary::Forwarding> forwarder, audit::Auditor& auditor, steer::Steering& steering,
+             routing::RouteTable& table, EgressLookup egresses);
+
+  void set_alarm(Alarm alarm) { alarm_ = std::move(alarm); }
   EgressLookup& egresses() { return egresses_; }
-  SourceCheck& sources() { return sources_; }
   Route route_of(Bytes packet);
+
+  // These send what has changed and is no answer to a miss. The first must follow each poll of the audit. The second
+  // must come between any work of the control plane and the next customer's packet.
+  void publish();
+  void publish_for_ingress();
   // And the forwarder.
   void poll();
 
  private:
-  wire::NextHops next_hops(const wire::IpHeader& header) override { return egresses_.next_hops(header); }
-  std::optional<RouterId> egress_of(const wire::IpHeader& header, const wire::NextHops& next_hops) override;
-  void prefetch(const Flow& flow) const override { steering_.prefetch(flow.egress, flow.hash); }
-  Choice steer(const Flow& flow, size_t bytes) override;
-  Protection protection_of(const Flow& flow, const wire::IpHeader& header, Bytes packet) override;
-  const Route& route_for(const Route& chosen, count::BucketId bucket) override {
-    return reroute_.route_for(chosen, bucket);
-  }
-  void for_each_copy(const Flow& flow, size_t bytes, SendCopy send) override;
-  bool is_own(const wire::Address& address) const override { return egresses_.is_own(address); }
-  Source source_of(Bytes packet, RouterId ingress) override { return sources_.judge(packet, ingress); }
-  bool watches_drains() const override { return auditor_.drains.is_watching(); }
-  bool sees_outage() const override { return auditor_.exchange.sees_outage(); }
-
   void on(const boundary::Misrouted& event) override;
   void on(const boundary::Surplus& event) override { auditor_.investigation.on_surplus(event.packet); }
-  void on(const boundary::Silence& event) override { reroute_.on_notice(event.notice); }
+  void on(const boundary::Silence& event) override;
   void on(const boundary::Carried& event) override { auditor_.drains.on_packet(event.route, event.position); }
   void on(const boundary::ProbePassed& /*event*/) override { auditor_.drains.on_probe(); }
+  void on(const boundary::Miss& event) override;
+  void on(const boundary::Usage& event) override { steering_.on_usage(event); }
+  void on(const boundary::Sampled& event) override;
+  void on(const boundary::ForeignSource& event) override;
 
-  Forwarder& forwarder_;
+  void send(const boundary::RouteCommand& command) { forwarder_.tell(&boundary::Forwarding::execute, command); }
+  void send_routes(RouterId egress);
+  void hand_over();
+  void send_prefixes();
+  void send_sampling();
+
+  boundary::Remote<boundary::Forwarding> forwarder_;
   audit::Auditor& auditor_;
   const control::Context& context_ = auditor_.context;
   steer::Steering& steering_;
+  const routing::RouteTable& table_;
+  // As they were last sent.
+  boundary::SetConditions conditions_;
+  boundary::SetSampling sampling_;
+  uint64_t certificates_seen_ = 0;
+  Duration keep_longer_{};
+
   EgressLookup egresses_;
-  SourceCheck sources_{context_.self.certificate, context_.topology, egresses_};
   FastReroute reroute_;
+  Alarm alarm_ = [](const std::string&) {};
 };
 
 }  // namespace tallymesh::forward

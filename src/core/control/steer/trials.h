@@ -24,6 +24,10 @@ class Trials {
   // For the router at that position. False if there is no place for another such trial.
   bool try_primary(const Route& primary, size_t position, double bps);
 
+  // visit(egress) for each whose packets may be copied.
+  void for_each_tried(const auto& visit) const {
+    for (const auto& [egress, trial] : running_) visit(egress);
+  }
   // Asked for each packet: the route for a copy of it, or null. Valid until the next call of anything here.
   const Route* route_of_copy(RouterId egress, CustomerId customer, uint32_t flow, size_t bytes) {
     return running_.empty() ? nullptr : take_room(egress, customer, flow, bytes);

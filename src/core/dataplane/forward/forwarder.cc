@@ -7,22 +7,20 @@ namespace tallymesh::forward {
 namespace {
 
 using Fate = count::PacketLog::Fate;
-using Protection = boundary::Questions::Protection;
+using Protection = RouteCache::Protection;
 
 }  // namespace
 
-Forwarder::Forwarder(count::Context& context, count::Tallies& tallies, boundary::Questions& questions,
-                     boundary::PacketEvents& events, Customers& customers, size_t mtu, size_t reroute_buffer_bytes,
-                     Deliver deliver)
+Forwarder::Forwarder(count::Context& context, count::Tallies& tallies, boundary::PacketEvents& events,
+                     Customers& customers, size_t mtu, size_t reroute_buffer_bytes, Edge edge)
     : context_(context),
       tallies_(tallies),
       counters_(context.counters),
       self_(context.self.id()),
-      questions_(questions),
       events_(events),
       customers_(customers),
       mtu_(mtu),
-      deliver_(std::move(deliver)),
+      edge_(std::move(edge)),
       recent_(context.clock, reroute_buffer_bytes) {
   tallies_.egress.set_sender([this](Bytes report) {
     if (!context_.summaries_only) on_report(std::nullopt, report);
@@ -36,11 +34,11 @@ void Forwarder::on_customer_packet(Bytes packet) {
   if (packet.size() > mtu_) return on_oversize(packet, *ip_header);
   customers_.prefetch(ip_header->source);
   Offer& offer = offers_[offered_];
-  offer.next_hops = questions_.next_hops(*ip_header);
+  offer.next_hops = edge_.next_hops(*ip_header);
+  owners_.prefetch(*ip_header, offer.next_hops);
   // The host's word to its own link is no customer's packet, and goes nowhere unless the host names a gateway for it.
   const auto is_direct = [&](const wire::Address& hop) { return hop == ip_header->destination; };
-  if (wire::is_multicast_on_its_link(packet) &&
-      (wire::is_from_its_link(packet) || questions_.is_own(ip_header->source)) &&
+  if (wire::is_multicast_on_its_link(packet) && (wire::is_from_its_link(packet) || edge_.is_own(ip_header->source)) &&
       std::ranges::all_of(offer.next_hops, is_direct))
     return counters_.count(Drop::kNoRoute);
   ++offered_;
@@ -58,12 +56,14 @@ Bytes Forwarder::keep_until_flush(Bytes packet) {
 
 void Forwarder::flush() {
   if (offered_ == 0) return;
-  take(std::span(offers_).first(std::exchange(offered_, 0)));
+  const auto offers = std::span(offers_).first(std::exchange(offered_, 0));
+  for (Offer& offer : offers) offer.customer = customers_.count(offer.ip_header.source);
+  take(offers);
   offered_bytes_.clear();
 }
 
 std::optional<RouterId> Forwarder::egress_for(const wire::IpHeader& ip_header, const wire::NextHops& next_hops) {
-  const auto egress = questions_.egress_of(ip_header, next_hops);
+  const auto egress = owners_.egress_of(ip_header, next_hops);
   // If this router is the egress, its host has no other way for the packet, and would hand it back until its TTL ends.
   return egress != self_ && context_.links.caught_up() ? egress : std::nullopt;
 }
@@ -77,6 +77,7 @@ void Forwarder::refuse(CustomerId customer, Drop reason, pb::Loss::Cause cause) 
 void Forwarder::admit(Offer& offer) {
   offer.route.clear();
   offer.egress = egress_for(offer.ip_header, offer.next_hops);
+  if (owners_.has_guessed() && context_.links.caught_up()) return hold_back(offer);
   if (!offer.egress) return refuse(offer.customer, Drop::kNoRoute, pb::Loss::NO_ROUTE);
   if (intake_.admits(context_.clock.now(), context_.links.overload().admitted_fraction())) return;
   if (intake_.spares(context_.clock.now(), {*offer.egress, offer.customer})) return;
@@ -86,50 +87,45 @@ void Forwarder::admit(Offer& offer) {
 
 void Forwarder::choose_route(Offer& offer) {
   if (!offer.egress) return;
-  const auto [route, bucket] = questions_.steer(offer.flow(), offer.packet.size());
+  if (!routes_.serves(*offer.egress)) return hold_back(offer);
+  const auto [route, bucket] = routes_.take(*offer.egress, offer.ip_header.flow, offer.packet.size());
   offer.route = route;
   offer.bucket = bucket;
   if (route.empty()) refuse(offer.customer, Drop::kNoRoute, pb::Loss::NO_ROUTE);
 }
 
+Protection Forwarder::protection_of(const Offer& offer) {
+  // Every customer's routes hang on this host's BGP, and a surge is seldom in the line of the rescued.
+  if (wire::is_network_control(offer.packet) && edge_.is_own(offer.ip_header.source))
+    return context_.clock.now() < conditions_.rescued_crowded_until ? Protection::kProtected : Protection::kRescued;
+  if (offer.ip_header.is_expedited()) return Protection::kNone;
+  return routes_.protection_of(offer.route.back(), offer.customer, offer.ip_header.flow);
+}
+
 void Forwarder::enter(const Offer& offer) {
   const Bytes packet = offer.packet;
   const wire::IpHeader& ip_header = offer.ip_header;
-  const boundary::Questions::Flow flow{offer.route.back(), offer.customer, ip_header.flow};
   const wire::Class traffic_class = ip_header.is_expedited() ? wire::Class::kExpedited : wire::Class::kOrdinary;
   count::Sender sender{offer.customer, offer.bucket, false, ip_header.is_ecn_capable(), traffic_class, ip_header.flow};
   sender.length = static_cast<uint16_t>(packet.size());
   sender.rank = ranks_.add(context_.clock.now(), sender.customer, sender.flow, packet.size());
-  const Protection protection = questions_.protection_of(flow, ip_header, packet);
+  const Protection protection = protection_of(offer);
   if (protection != Protection::kNone) sender.traffic_class = wire::Class::kProtected;
   sender.is_rescued = protection == Protection::kRescued;
-  originate(questions_.route_for(offer.route, offer.bucket), packet, sender, &offer);
-  sender.is_copy = true;
-  questions_.for_each_copy(flow, packet.size(), [&](const Route& route, size_t length) {
-    intake_.on_copied(context_.clock.now(), {flow.egress, flow.customer});
-    copy_.assign(packet.begin(), packet.end());
-    copy_.resize(length);
-    sender.length = static_cast<uint16_t>(length);
-    originate(route, copy_, sender);
-  });
-}
-
-void Forwarder::resend(const Route& route, const RecentPackets::Resends& resends) {
-  tallies_.ingress.on_repeated(resends.first.run, resends.first.sequence, resends.last_sequence);
-  count::Sender sender = resends.first.sender;
-  sender.length = static_cast<uint16_t>(resends.payload.size());
-  originate(route, resends.payload, sender);
+  originate(offer.route, packet, sender, &offer);
+  if (sampler_.takes(context_.clock.now(), offer.route.back(), sender))
+    events_.on(boundary::Sampled{offer.route.back(), sender, packet});
 }
 
 void Forwarder::on_oversize(Bytes packet, const wire::IpHeader& ip_header) {
-  if (!egress_for(ip_header, questions_.next_hops(ip_header)))
+  if (!egress_for(ip_header, edge_.next_hops(ip_header)) && !owners_.has_guessed())
     return refuse(customers_.count(ip_header.source), Drop::kNoRoute, pb::Loss::NO_ROUTE);
   const auto mtu = static_cast<uint16_t>(mtu_);
   const std::vector<Buffer> pieces = wire::fragment(packet, mtu);
   if (pieces.empty()) {
     refuse(customers_.count(ip_header.source), Drop::kTooBig, pb::Loss::TOO_BIG);
     const Buffer answer = icmp_.take(context_.clock.now()) ? wire::too_big_answer(packet, mtu) : Buffer();
-    if (!answer.empty()) deliver_(answer, self_, [] { return false; });
+    if (!answer.empty()) edge_.deliver(answer, self_, [] { return false; });
     return;
   }
   --counters_.packets_offered;  // each piece counts instead
@@ -318,19 +314,19 @@ void Forwarder::on_payload(const wire::RouteHeader& header, Bytes payload, bool 
 void Forwarder::deliver(RouterId ingress, Bytes packet, bool is_marked) {
   ++counters_.packets_delivered;
   const bool drops = context_.self.certificate.source_check == pb::Certificate::DROP;
-  const auto source = drops ? std::optional(questions_.source_of(packet, ingress)) : std::nullopt;
+  const auto source = drops ? std::optional(owners_.source_of(packet, ingress)) : std::nullopt;
   if (source == Source::kForged) {
     counters_.count(Drop::kSpoofed);  // like the firewall's, these count as delivered too
     return tallies_.egress.on_undelivered(ingress, 1);
   }
   const auto has_anothers_source = [&] {
-    return (source ? *source : questions_.source_of(packet, ingress)) != Source::kOwn;
+    return (source ? *source : owners_.source_of(packet, ingress)) != Source::kOwn;
   };
-  if (!is_marked) return deliver_(packet, ingress, has_anothers_source);
+  if (!is_marked) return edge_.deliver(packet, ingress, has_anothers_source);
   // Only here does a mark enter the packet, after every check.
   marked_.assign(packet.begin(), packet.end());
   if (wire::IpHeader::parse(packet)) wire::mark_congested(marked_);
-  deliver_(marked_, ingress, has_anothers_source);
+  edge_.deliver(marked_, ingress, has_anothers_source);
 }
 
 void Forwarder::drop(const wire::Packet& packet, const wire::FrameMetadata& metadata, Drop reason, Fate fate) {
@@ -380,7 +376,7 @@ void Forwarder::on_report(std::optional<RouterId> from, Bytes frame) {
   if (!position || (from && (*position + 1 == route.size() || route[*position + 1] != *from))) {
     return counters_.count(Reject::kOffRoute);
   }
-  if (from && questions_.sees_outage()) tallies_.segment_counters.on_report(route, *position);
+  if (from && context_.clock.now() < conditions_.outage_until) tallies_.segment_counters.on_report(route, *position);
   if (*position > 0 && hooks_.on_report && !hooks_.on_report(frame)) return;
   const Buffer annotated = tallies_.notes.annotate(*report, frame, *position);
   if (*position == 0) {
@@ -399,13 +395,15 @@ void Forwarder::on_report(std::optional<RouterId> from, Bytes frame) {
 }
 
 void Forwarder::on_notice(const wire::Notice& notice) {
-  if (tallies_.ingress.on_notice(notice.route, notice.run)) events_.on(boundary::Silence{notice});
+  if (tallies_.ingress.on_notice(notice.route, notice.run))
+    events_.on(boundary::Silence{notice, tallies_.ingress.flight_time(notice.route), recent_.has_all_after()});
 }
 
 void Forwarder::refresh() {
   filter_.poll();
   if (fib_ticks_.due(context_.clock.now())) fib_.tick();
   resent_.poll();
+  release_held();
 }
 
 void Forwarder::poll() {

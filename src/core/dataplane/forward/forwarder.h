@@ -8,17 +8,17 @@
 
 #include <functional>
 
-#include "boundary/commands.h"
 #include "boundary/events.h"
-#include "boundary/questions.h"
 #include "dataplane/count/tallies.h"
 #include "dataplane/forward/customers.h"
 #include "dataplane/forward/fib.h"
 #include "dataplane/forward/intake.h"
 #include "dataplane/forward/notices.h"
 #include "dataplane/forward/onward_loads.h"
+#include "dataplane/forward/owner_cache.h"
 #include "dataplane/forward/packet_work.h"
 #include "dataplane/forward/ranks.h"
+#include "dataplane/forward/route_cache.h"
 #include "dataplane/forward/route_filter.h"
 
 namespace tallymesh::forward {
@@ -28,10 +28,14 @@ constexpr size_t customer_mtu(size_t datagram_bytes) {
   return wire::largest_frame(datagram_bytes) - wire::kFrameExcess - wire::packet_overhead(limits::kOrdinaryRoute);
 }
 
-class Forwarder {
+class Forwarder final : public boundary::Forwarding {
  public:
-  // As Host::deliver_guarded.
-  using Deliver = std::function<void(Bytes, RouterId, absl::FunctionRef<bool()>)>;
+  // The customers' side of the Host.
+  struct Edge {
+    std::function<void(Bytes, RouterId, absl::FunctionRef<bool()>)> deliver;
+    std::function<wire::NextHops(const wire::IpHeader&)> next_hops{};
+    std::function<bool(const wire::Address&)> is_own{};
+  };
 
   // The first two return false for something that they have taken over.
   struct Hooks {
@@ -40,18 +44,15 @@ class Forwarder {
     std::function<const Route&(const Route&)> on_route;
   };
 
-  Forwarder(count::Context& context, count::Tallies& tallies, boundary::Questions& questions,
-            boundary::PacketEvents& events, Customers& customers, size_t mtu, size_t reroute_buffer_bytes,
-            Deliver deliver);
+  Forwarder(count::Context& context, count::Tallies& tallies, boundary::PacketEvents& events, Customers& customers,
+            size_t mtu, size_t reroute_buffer_bytes, Edge edge);
 
   void set_hooks(Hooks hooks) { hooks_ = std::move(hooks); }
   // Whether on_transit is called, which at first it is not.
   void hook_transit(bool is_hooked) { is_transit_hooked_ = is_hooked; }
 
   void set_batch(Duration batch) { intake_ = Intake(batch); }
-  count::Tallies& tallies() { return tallies_; }
   RouteFilter& filter() { return filter_; }
-  RecentPackets& recent() { return recent_; }
   size_t mtu() const { return mtu_; }
   Notices& notices() { return notices_; }
   const OnwardLoads& onward_loads() const { return onward_loads_; }
@@ -59,6 +60,8 @@ class Forwarder {
   // The packet may wait for others, until flush(). That must come before the time moves on, and any other input.
   void on_customer_packet(Bytes packet);
   void flush();
+  std::optional<RouterId> first_hop_of(Bytes packet);
+  bool has_batch() const { return offered_ > 0; }
   // See router/prework.h. begin() sends on what has been encrypted, and the other results count until end().
   void header_into(PacketWork* work);
   void begin(PacketWork& work);
@@ -72,17 +75,14 @@ class Forwarder {
   // Enters a packet's loss wherever it must be owned up to.
   void note_loss(const wire::Packet& packet, const wire::FrameMetadata& metadata, count::PacketLog::Fate fate);
 
-  void execute(const boundary::Probe& command) { originate(command.route, {}, {.is_copy = true}); }
-  void resend(const Route& route, const RecentPackets::Resends& resends);
-
-  // Before the commands of a poll.
-  void refresh();
-  // After them: sends the tallies' reports and probes.
-  void poll();
+  void execute(const boundary::RouteCommand& command) override;
+  void refresh() override;
+  void poll() override;
 
  private:
   static constexpr size_t kBatch = 32;
   static constexpr size_t kBatchBytes = kBatch * 1500;  // of customers' packets
+  static constexpr size_t kMostHeld = 256;              // of those, until their misses are answered
 
   // A customer's packet, on its way in.
   struct Offer {
@@ -96,8 +96,11 @@ class Forwarder {
     Fib::Key key{};
     Fib::Entry* entry = nullptr;  // the route's
     bool is_cold = false;         // it is unlike the one before, so that it pays to fetch ahead
-
-    boundary::Questions::Flow flow() const { return {egress.value_or(RouterId{}), customer, ip_header.flow}; }
+    Instant held_since = Instant::max();
+  };
+  struct Held {
+    Offer offer;
+    Buffer packet;
   };
   // How a packet stands at this router.
   struct Place {
@@ -129,6 +132,25 @@ class Forwarder {
   void take(std::span<Offer> offers);
   void take(RouterId from, Frames& frames);
 
+  // In forwarder_table.cc.
+  void obey(const boundary::SetConditions& command);
+  void obey(const boundary::SetRoutes& command);
+  void obey(const boundary::Outdate& command) { routes_.outdate(command.egress); }
+  void obey(const boundary::SetPrefixes& command) { owners_.set(command); }
+  void obey(const boundary::SetStanding& command) { owners_.set(command), release_held(); }
+  void obey(const boundary::SetSampling& command) { sampler_.set(command); }
+  void obey(const boundary::SendCopy& command) {
+    intake_.on_copied(context_.clock.now(), {command.route.back(), command.sender.customer});
+    originate(command.route, command.payload, command.sender);
+  }
+  void obey(const boundary::Probe& command) { originate(command.route, {}, {.is_copy = true}); }
+  void obey(const boundary::Collect& /*command*/) { events_.on(routes_.take_usage()); }
+  void resend_stranded(const boundary::SetRoutes& command);
+  void resend_on(const boundary::SetRoutes::Bucket& way, std::span<RecentPackets::Kept* const> packets);
+  void hold_back(Offer& offer);
+  void release_held();
+
+  RouteCache::Protection protection_of(const Offer& offer);
   std::optional<RouterId> egress_for(const wire::IpHeader& ip_header, const wire::NextHops& next_hops);
   void admit(Offer& offer);
   void choose_route(Offer& offer);
@@ -157,12 +179,16 @@ class Forwarder {
   Counters& counters_;
   RouterId self_;
   bool is_transit_hooked_ = false;
-  boundary::Questions& questions_;
   boundary::PacketEvents& events_;
   Customers& customers_;
   size_t mtu_;
-  Deliver deliver_;
+  Edge edge_;
   Hooks hooks_;
+  boundary::SetConditions conditions_;
+  OwnerCache owners_{context_, events_};
+  RouteCache routes_{context_.clock, context_.table, [this](const boundary::Miss& miss) { events_.on(miss); }};
+  Sampler sampler_;
+  std::vector<Held> held_;
   RouteFilter filter_{context_};
   Intake intake_;
   RecentPackets recent_;
@@ -180,7 +206,6 @@ class Forwarder {
   PacketWork* stamping_into_ = nullptr;
   PacketWork* work_ = nullptr;
   Buffer frame_;
-  Buffer copy_;
   Buffer sealed_;  // these two only grow, as a vector clears the bytes that it adds
   Buffer opened_;
   Buffer marked_;

@@ -6,14 +6,15 @@ namespace tallymesh::forward {
 
 void Forwarder::take(std::span<Offer> offers) {
   const Fib::Hold hold(fib_);
-  for (Offer& offer : offers) offer.customer = customers_.count(offer.ip_header.source);
   const auto find_egress = [&](Offer& offer) {
     admit(offer);
-    if (offer.egress) context_.keys.prefetch_entry(*offer.egress);
+    if (!offer.egress) return;
+    routes_.prefetch(*offer.egress);
+    context_.keys.prefetch_entry(*offer.egress);
   };
   const auto prefetch_bucket = [&](const Offer& offer) {
     if (!offer.egress) return;
-    questions_.prefetch(offer.flow());
+    routes_.prefetch(*offer.egress, offer.ip_header.flow);
     ranks_.prefetch(offer.customer, offer.ip_header.flow);
     context_.keys.prefetch_key(*offer.egress);
     recent_.prefetch(*offer.egress);
@@ -37,7 +38,7 @@ void Forwarder::take(std::span<Offer> offers) {
   pipeline(offers, find_egress, prefetch_bucket, find_route, find_entry, prefetch_cipher, [&](const Offer& offer) {
     if (!offer.route.empty()) enter(offer);
   });
-  if (!questions_.watches_drains()) return;
+  if (!conditions_.watches_drains) return;
   for (const Offer& offer : offers) events_.on(boundary::Carried{offer.route, 0});
 }
 
@@ -71,7 +72,7 @@ void Forwarder::take(RouterId from, Frames& frames) {
     for (Frame& frame : frames) find_entry(frame);
     for (Frame& frame : frames) handle(frame);
   }
-  if (questions_.watches_drains()) show_to_drains(frames);
+  if (conditions_.watches_drains) show_to_drains(frames);
   frames.clear();
 }
 

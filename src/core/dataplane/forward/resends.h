@@ -61,12 +61,9 @@ class RecentPackets {
     if (number(egress) < latest_.size()) prefetch_memory(latest_[number(egress)]);
   }
   // None counts that has outlived every packet, as in a pause: the egress may have forgotten that it delivered it.
-  bool has_all_since(Instant since) const {
-    return since > std::max(forgotten_, clock_.now() - limits::kLongestLifetime);
-  }
+  Instant has_all_after() const { return std::max(forgotten_, clock_.now() - limits::kLongestLifetime); }
   // Oldest first. They last until the next is kept.
   std::vector<Kept*> all_for(RouterId egress);
-  bool has_any(RouterId egress) const { return latest_for(egress) >= first_; }
   void on_handed_over(Kept& packet, RouteHash way) const { packet.way = way, packet.last_sent = clock_.now(); }
   // In their order. A payload exceeds `mtu` only if it holds a single packet.
   static std::vector<Resends> pack(std::span<const Kept* const> packets, size_t mtu);

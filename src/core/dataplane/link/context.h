@@ -66,6 +66,7 @@ struct Context {
   size_t largest_datagram = datagram_bytes;    // both as RouterConfig's
   Duration batch{};
   bool host_seals_trains = false;
+  uint64_t arrivals = 0;  // as boundary::Links::take_arrivals
 
   size_t content_bytes() const { return datagram_bytes - wire::kDatagramOverhead; }
   size_t largest_content() const { return largest_datagram - wire::kDatagramOverhead; }

@@ -49,7 +49,9 @@ class Link final : public boundary::Link {
   size_t unsent_bytes() const override { return session_ ? session_->unsent_bytes() : 0; }
   Inbox* inbox(boundary::SessionId session) override;
   std::optional<Instant> summary_waits_since(const Route& subqueue) override;
-  bool is_in_doubt(MeshTime since) const override { return session_ && !session_->is_checked_since(since); }
+  bool is_checked_since(boundary::SessionId session, MeshTime time) const override {
+    return is_open(session) && session_->is_checked_since(time);
+  }
   Duration time_full(Instant from, Instant to) const override;
   Duration slowness() const override { return health_.slowness.at(context_.clock.now()); }
   boundary::WireFault judge_wire(bool is_excused) override;
@@ -65,6 +67,7 @@ class Link final : public boundary::Link {
 
   // Empty if the frame was queued; else why not. Arguments as for Queue::push.
   std::optional<Drop> send_frame(const Origin& origin, Bytes frame, size_t data_bytes);
+  bool has_unread() const { return !is_asleep() && session_ && session_->stream().has_unread(); }
   bool strands_frames() const { return status_.state != State::kUp || session_->is_silent(); }
 
   RouterId neighbor() const { return terms_.neighbor; }
@@ -80,6 +83,8 @@ class Link final : public boundary::Link {
   // As Session's; empty when down.
   std::optional<ClockReading> clock_reading() const { return session_ ? session_->clock_reading() : std::nullopt; }
   bool was_up_since(Instant since) const { return status_.was_up_since(since); }
+  // An ACK since then could not be checked, so this router would not know if it had been resumed from a snapshot.
+  bool is_in_doubt(MeshTime since) const { return session_ && !session_->is_checked_since(since); }
   BootId peer_boot() const { return status_.peer.boot; }
   uint32_t peer_generation() const { return status_.peer.generation; }
   uint32_t failures() const { return failures_; }
@@ -90,6 +95,7 @@ class Link final : public boundary::Link {
   // What to advertise in place of a certified capacity, or 0.
   uint64_t measured_bps() const { return capacity_bps() == 0 ? health_.pace.figure_bps() : 0; }
   const Health& health() const { return health_; }
+  void set_place(size_t place) { health_.arrival_bit = boundary::Links::bit_of(place); }
   void use_small_datagrams(bool is_wanted) { health_.uses_small_datagrams = is_wanted; }
   // Null when down.
   Session* session() const { return session_.get(); }

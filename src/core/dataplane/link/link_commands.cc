@@ -48,7 +48,7 @@ boundary::LinkReport Link::report() const {
 }
 
 Inbox* Link::inbox(boundary::SessionId session) {
-  return !is_asleep() && is_open(session) && session_->stream().has_unread() ? &session_->stream() : nullptr;
+  return has_unread() && is_open(session) ? &session_->stream() : nullptr;
 }
 
 std::optional<Instant> Link::summary_waits_since(const Route& subqueue) {

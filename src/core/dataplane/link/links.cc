@@ -6,9 +6,11 @@ void Links::match_certificate() {
   const auto& certified = context_.self.certificate.links;
   std::vector<std::unique_ptr<Link>> old = std::exchange(links_, {});
   by_neighbor_.clear();
+  context_.arrivals = UINT64_MAX;
   for (const auto& terms : certified) {
     const auto kept = std::ranges::find_if(old, [&](auto& link) { return link && link->neighbor() == terms.neighbor; });
     links_.push_back(kept != old.end() ? std::move(*kept) : std::make_unique<Link>(context_, events_, terms));
+    links_.back()->set_place(links_.size() - 1);
     by_neighbor_.resize(std::max<size_t>(by_neighbor_.size(), number(terms.neighbor) + 1));
     by_neighbor_[number(terms.neighbor)] = links_.back().get();
   }

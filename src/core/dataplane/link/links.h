@@ -32,6 +32,7 @@ class Links final : public boundary::Links {
   }
   void match_certificate() override;
   boundary::Link& link_to(RouterId neighbor) override { return *find(neighbor); }
+  uint64_t take_arrivals() override { return std::exchange(context_.arrivals, 0); }
   void set_caught_up() override { context_.caught_up = true; }
   const Overload& overload() const override { return context_.overload; }
   void on_news(size_t routers) override { context_.overload.on_news(routers); }

@@ -296,6 +296,7 @@ void Session::on_content(const wire::Footer& footer, Bytes content, std::optiona
   } else if (!checksum) {
     return;
   } else if (footer.content == wire::Content::kChunk) {
+    context_.arrivals |= health_.arrival_bit;
     if (!stream_.on_chunk(content)) broken_ = "it overran the control stream";
   } else if (footer.number < first_missing ? !context_.listener.on_frames(neighbor_, content)
                                            : !reorder_buffer_.hold(footer.number, content, pass_on)) {

@@ -60,6 +60,7 @@ struct Health {
   uint64_t datagrams_abandoned = 0;
   uint64_t queue_drops = 0;
   Circuits circuits;
+  uint64_t arrival_bit = 0;  // in Context::arrivals
   Instant discards_until{};  // nothing is held behind a gap, or the rest of a flood would be released at once
   TokenBucket write_offs{1 / seconds(limits::kSlowdownMemory),
                          3};  // each takes a repair time's packets at most: 1% in all

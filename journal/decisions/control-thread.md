@@ -1,0 +1,97 @@
+# The control plane on a thread of its own
+
+**State:** built. It continues [the boundary](the-boundary.md), beside [the worker's table](the-workers-table.md). [The manual](../../docs/reference/planes.md) says what came of it. There is still one worker.
+
+## The problem
+
+The data plane included nothing of the control plane, but the control plane read and called the worker in some 300 places. At 3,200 routers a packet had waited 239 ms behind its work.
+
+| kind of crossing | examples | its one mechanism |
+|---|---|---|
+| a link's state, read in every poll | up or down, since when, the neighbour's boot | a `Neighbor` keeps it, by events. So it does on one thread too |
+| readings that may be a little late | clocks, room in the stream, its bytes, `Overload`, counters | a report, copied before each turn. On one thread it is read in place |
+| news | handshake messages, outcomes, damage, misses | the event queue |
+| orders | keys, messages, routes, slow-downs | `Remote::tell` |
+| answers, and steps that no packet may come between | a trace's lookup, a segment's entries, a new boot id, the status | a hold |
+
+## The design
+
+**A worker never waits for the control plane's work, but the control plane may wait for the worker.** That one asymmetry keeps the tracer and the account as they were: a question is still a call.
+It needs no queue that two threads share, either. Commands gather on the control plane's side and run at its next hold, and events are taken over in one.
+
+| chosen | not chosen | why |
+|---|---|---|
+| a hold | a message and an answer for each question | the tracer and the exchange would need a waiting state for each. With several workers, a lookup can hold them in the packet's order |
+| segments are lent in a hold | counts go up as values | a crowded router has millions of entries, and would have them twice, also on one thread. The worker needs their room, and whether they are settled |
+| a worker whose lease is out stands still | it closes its links | to its neighbours the router has then paused, for 250 ms less than its control plane. So it loses no link that a slow router keeps, whatever the dead times |
+| the lease is the 250 ms of grace for new blame | 1 s | the next router on a route enforces blame only 1 s later, and on a long route sooner |
+| a lag of either plane is the router's | two states of overload | a late control plane must not hold its own delay against others, and every such rule reads the one state |
+| the control plane runs no timer while the worker is 100 ms late | | the design lacked this. It would judge silence while the answers wait in the socket |
+| the control plane ends a session before it opens the next | | rule 4 asks that no news of a session is overtaken. Only the control plane opens one, so it never has to hear of it |
+| packets stay on the first thread | | its heap is warm, and it has the allocator's shelves |
+
+## What each change gains and costs
+
+The host had a load of about 45 on 32 cores, so most figures are counts.
+
+| change | gains | costs |
+|---|---|---|
+| `Neighbor` by events, `Lookup`, lent segments | the control plane includes nothing of the data plane. 39 of 40 random scenarios have the same digest, and seed 36 was not traced | two sites of Harrowgate for 3 s: 11.93 billion instructions for 11.84, and 69.9 million cache misses for 68.8. That includes the moved key exchange and the links' figures |
+| a bit for each link that has something to read, counts of links by state, and one time for all handshakes | the functions that walk the links take 88 million instructions and 1.29 million misses in that run. They took 118 and 1.67 before the boundary, and 146 and 2.04 with it. The whole run takes 11.73 billion and 68.7 million, with other changes of the same days | |
+| the thread | one TCP flow over three routers, all on four cores with a slow sender: 1.62, 1.64 and 1.71 Gbit/s, against 1.83, 1.57 and 1.70 in turn with the code before the first row. So no gain shows | an idle router takes 2.1 to 2.5% of a core, for 1.4 to 1.8% |
+| planes apart | see below | a router agrees on a key with every other, and not only with those that it needs. The map and the verdicts are there three times |
+
+Six sites of Harrowgate in the simulator, with the planes apart: 96 routers at 4,000 packets/s through the attacks, 35 s. Each hold was timed by its thread's processor time, with a patch that is not kept.
+
+| holds | 2.16 million, 12.4 s in all |
+|---|---|
+| under 64 µs | 99.4% |
+| over 512 µs | 124 |
+| over 1,024 µs | none |
+
+Attackers were excluded in 0.155 s, against 0.125 s on one thread, and named in 0.64 against 0.66. That is one run of each.
+In 200 random scenarios a few holds did pass 1.5 ms, in the account's tick among others. They were not traced.
+
+## The planted bugs
+
+`scripts/planted-bugs` has one for each [rule](../../docs/reference/protocol.md#between-the-planes). Each was applied and run by hand, and the script's new kinds of header were not run.
+
+| rule | patch | caught by |
+|---|---|---|
+| 1 | `log-after-ack` | wrong blame; 6 of 30 random scenarios fail |
+| 2 | `lookup-misses-the-queue` | wrong blame in 1 of 30 |
+| 3 | `ack-and-drop` | wrong blame; 29 of 30 fail |
+| 4 | `close-before-last-counts` | wrong blame; 28 of 30 fail |
+| 5 | `any-session-will-do` | a test of two links' ends. It was not tried on random scenarios |
+| 6 | `clock-misses-the-barrier` | a scenario of its own, and none of 30 random ones |
+| 7 | `late-verdicts` | a scenario of its own: see [the table](the-workers-table.md) |
+| 8 | `no-lease` | a test of a hung control plane, whose router becomes `lossy` |
+
+There is no ring yet, so the bugs of rules 2 and 3 stand for one: a queue that the lookup misses, and a drop behind an ACK.
+
+## Random scenarios
+
+| seeds | delay, at most | wrong blame | other failures |
+|---|---|---|---|
+| 1 to 200 | 50 ms | none | 30, 53, 85, 158 and 184. Of those, 53 and 184 fail on one thread too |
+| 1000 to 1239 | 200 ms | none | 1085, 1107, 1153 and 1211 |
+| the same | one thread | none | 1153 and 1211 |
+
+In 158 and 1153 the routers seal nothing for the last 20 s. Of nine redraws, 158 fails four apart and one on one thread, and 1153 all nine either way. In the others a stream is out for 4 to 6 s. None was traced.
+
+## Wrong guesses
+
+- **That a fair lock is the safe one.** It was handed to the control plane's thread while that slept, so packets waited for the scheduler. With eight tests on four cores, a router took itself for too slow after a pause, and discarded its backlog, in 11 of 24 runs. On one thread it did so in none. The worker offers the lock for 3 µs to a thread that spins, and that made it none of 24.
+- **That an ended session is harmless, as a message for it is dropped.** A second reader found that its doubt ends with it, just when the worker has found a rollback. A router could then accuse with its own answer, which needs no sending. The question names its session.
+- **That an outdated standing may serve until the next packet asks.** After an egress had come back, a flow's first packet went to the other one, and its second did not. The worker asks as soon as a standing in use is outdated.
+- **That a router which leaves for a failed disk does so for good.** Its worker never ran again, and 4 of 80 random scenarios showed it.
+
+## Not done
+
+1. **A hold has no bound.** The account's tick takes 2,048 segments or a tenth of all in one. A lookup sorts the log, which took 3 ms at a million packets/s. A reload, the underlay's probes and a status of many segments hold the worker too. So 2 ms is measured only for the run above, and not at 3,200 routers or at line rate.
+2. Reports, probes and the enforcing of new blame go by the control plane's polls, so they wait for it within the lease.
+3. The control plane's lag makes an ingress shed, though that frees no time on its thread.
+4. Random scenarios have a delay only with `--queue-delay-ms`. To draw one would redraw the suite's seeds, and their rates must then be recorded.
+5. The simulator runs no packet between two holds of one turn. Only the daemon under ThreadSanitizer tries that.
+6. Two tests of `test_threads.py` with a slow router each failed once, on four shared cores. Their routers have one thread. That was not traced.
+7. A stage's hooks serve both planes, so the lab's routers have one thread. No real attacker has met a router with two.

@@ -1,0 +1,54 @@
+#include "daemon/loop/worker_lock.h"
+
+#include "daemon/loop/loop_timer.h"
+#include "daemon/loop/turnstile.h"
+
+namespace tallymesh {
+namespace {
+
+constexpr Duration kControlsPatience = 1ms;     // for a batch to end
+constexpr Duration kWorkersPatience = 200us;    // for a hold to
+constexpr Duration kOffer = 3us;                // enough for a thread that spins
+constexpr Duration kLongestControlWait = 20ms;  // then the offer stands until it is taken
+
+}  // namespace
+
+void WorkerLock::take_for_control() {
+  wanted_since_ = read_clock();
+  take(kControlsPatience, does_worker_wait_);
+  wanted_since_ = Instant::max();
+  wanted_since_.notify_all();
+}
+
+void WorkerLock::take_for_worker() {
+  does_worker_wait_ = true;
+  take(kWorkersPatience, false);
+  does_worker_wait_ = false;
+}
+
+// Each release wakes a sleeper, which then spins anew.
+void WorkerLock::take(Duration patience, const std::atomic<bool>& must_wait) {
+  for (Nanoseconds left = patience;;) {
+    uint32_t seen = changes_;
+    if (seen % 2 == 0 && !must_wait && changes_.compare_exchange_strong(seen, seen + 1)) return;
+    left -= spin();
+    if (left > 0s) continue;
+    if (seen % 2 == 1 || must_wait) changes_.wait(seen);
+    left = patience;
+  }
+}
+
+void WorkerLock::release() {
+  ++changes_;
+  changes_.notify_all();
+}
+
+void WorkerLock::offer() {
+  const Instant since = wanted_since_;
+  release();
+  for (Nanoseconds left = kOffer; left > 0s && wanted_since_.load() == since;) left -= spin();
+  if (since < read_clock() - kLongestControlWait) wanted_since_.wait(since);
+  take_for_worker();
+}
+
+}  // namespace tallymesh

@@ -1,0 +1,54 @@
+#include "daemon/loop/worker_lock.h"
+
+#include <gtest/gtest.h>
+
+#include <mutex>
+#include <thread>
+
+namespace tallymesh {
+namespace {
+
+TEST(AWorkerLock, LetsTheControlPlaneInBetweenTheBatchesOfATurnThatNeverEnds) {
+  WorkerLock lock;
+  lock.begin_use();
+  int holds = 0;
+  bool is_in_batch = false;
+  std::atomic<bool> has_begun = false;
+  const std::jthread control([&] {
+    has_begun.wait(false);
+    for (int hold = 0; hold < 100; ++hold) {
+      const std::scoped_lock held(lock);
+      const std::scoped_lock again(lock);
+      EXPECT_FALSE(is_in_batch);
+      ++holds;
+    }
+  });
+  lock.run([&] {
+    has_begun = true;
+    has_begun.notify_all();
+    for (; holds < 100; lock.give_way()) {
+      is_in_batch = true;
+      std::this_thread::yield();
+      is_in_batch = false;
+    }
+  });
+}
+
+TEST(AWorkerLock, GivesTheWorkerItsTurnsAmidHoldsThatNeverEnd) {
+  WorkerLock lock;
+  lock.begin_use();
+  int turns = 0;
+  const std::jthread worker([&] {
+    for (int turn = 0; turn < 100; ++turn) lock.run([&] { ++turns; });
+  });
+  for (bool is_done = false; !is_done;) {
+    const std::scoped_lock held(lock);
+    const int before = turns;
+    std::this_thread::yield();
+    EXPECT_EQ(turns, before);
+    is_done = turns == 100;
+  }
+}
+
+}  // namespace
+}  // namespace tallymesh
