@@ -98,6 +98,11 @@ class Router:
     def excluded(self):
         return [exclusion["id"] for exclusion in self.status()["exclusions"]]
 
+    def routes_follow_map(self) -> bool:
+        """They may lag it by 20 ms. A verdict may leave a router out of reach for good."""
+        status = self.status()
+        return status["reachable_routers"] >= status["joined_routers"] or bool(status["exclusions"])
+
     def route_to(self, other):
         return self.ask("route_of", source=self.address, destination=other.address)["routers"]
 
@@ -169,6 +174,8 @@ class Mesh:
         for router in self:
             wanted = {"state": "running", "links_up": len(self.description["links"])}
             eventually(lambda: self.resume_if_all_wait() or wanted.items() <= router.status().items(), f"{router.name} to see every link", 60)
+        for router in self:
+            eventually(router.routes_follow_map, f"{router.name} to have a route to every router")
 
     def resume_if_all_wait(self):
         resume_if_all_wait([router.folder / "control.sock" for router in self])

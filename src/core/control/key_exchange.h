@@ -27,6 +27,10 @@ class KeyExchange final : public boundary::KeyEvents {
       if (certificate && (is_for_all || certificate->has_prefixes)) on({*certificate});
     }
   }
+  // Out of turn.
+  void prepare(RouterId router) {
+    if (const wire::Certificate* certificate = context_.topology.certificate(router)) on({*certificate});
+  }
 
  private:
   static constexpr uint64_t kPreparedAtOnce = 4;

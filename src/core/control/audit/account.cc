@@ -39,20 +39,23 @@ bool was_partitioned(const routing::Topology& topology, const Route& route, Inst
 
 }  // namespace
 
-std::vector<Segment*> Accounts::keep() {
+size_t Accounts::begin_poll() {
   note_drains();
   if (drained_.size() > 0) pass_over_idle_failures();
   count::Agenda& agenda = segment_counters_.agenda();
   if (agenda.waiting() == 0) {
-    if (!ticks_.due(context_.clock.now())) return {};
+    if (!ticks_.due(context_.clock.now())) return 0;
     ++round_;
     last_tick_ = std::exchange(this_tick_, context_.clock.now());
     segment_counters_.post();
     agenda.begin_tick(this_tick_);
   }
+  return std::min(agenda.waiting(), std::max(kKeptAtOnce, segment_counters_.size() / kPollsInATick));
+}
+
+std::vector<Segment*> Accounts::keep(size_t most) {
   std::vector<Segment*> whole;
-  const size_t most = std::max(kKeptAtOnce, segment_counters_.size() / kPollsInATick);
-  std::vector<Segment*> taken = agenda.take_turns(most);
+  std::vector<Segment*> taken = segment_counters_.agenda().take_turns(most);
   pipeline(std::span(taken), prefetch_entries, [&](Segment* segment) {
     const bool is_up = tick(*segment);
     if (segment->entries.empty()) return segment_counters_.erase(*segment);

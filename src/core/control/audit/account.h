@@ -23,9 +23,11 @@ class Accounts {
   Accounts(control::Context& context, Penalty& penalty)
       : context_(context), segment_counters_(context.counts->segments()), penalty_(penalty) {}
 
-  // At each poll. A segment has its turn every limits::kAccountTick, unless it sleeps. Returns those of them whose
-  // links are all up.
-  std::vector<count::Segment*> keep();
+  // At each poll. A segment has its turn every limits::kAccountTick, unless it sleeps. Returns how many are to have
+  // theirs in this poll.
+  size_t begin_poll();
+  // Gives so many their turn. Returns those of them whose links are all up.
+  std::vector<count::Segment*> keep(size_t most);
   // Whether a segment in use has lately had a link down at its turn. Only then does it matter by which segments reports
   // come.
   Instant outage_seen_until() const { return outage_seen_until_; }

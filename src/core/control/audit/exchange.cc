@@ -85,9 +85,20 @@ void Exchange::poll() {
   }
 }
 
+// A worker that runs apart forwards between two slices.
 void Exchange::keep_accounts() {
+  constexpr size_t kKeptInOneHold = 256;
+  const size_t all = [this] {
+    const auto held = context_.counts.hold();
+    return accounts_.begin_poll();
+  }();
+  const size_t slice = context_.counts.is_apart() ? kKeptInOneHold : all;
+  for (size_t kept = 0; kept < all; kept += slice) keep_accounts(std::min(slice, all - kept));
+}
+
+void Exchange::keep_accounts(size_t most) {
   const auto held = context_.counts.hold();
-  for (Segment* segment : accounts_.keep()) {
+  for (Segment* segment : accounts_.keep(most)) {
     segment->is_answered = false;
     const auto span = segment->is_due ? std::nullopt : due(*segment);
     if (!span) continue;

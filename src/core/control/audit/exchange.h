@@ -60,6 +60,7 @@ class Exchange {
 
  private:
   void keep_accounts();
+  void keep_accounts(size_t most);
   std::optional<count::Span> due(const count::Segment& segment) const;
   void open(count::Segment& segment);
   Delays delays_on(const Route& route) const;
