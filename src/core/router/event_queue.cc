@@ -5,6 +5,19 @@
 namespace tallymesh {
 namespace {
 
+// In one turn. A flood in one neighbour's name must not crowd out the others' handshakes.
+constexpr size_t kMostOfANeighbor = 256;
+constexpr size_t kMostSurplus = 1024;
+
+// All that audit::DrainWatch reads of a packet: the routers on either side, and whether each is an end of the route.
+uint64_t surroundings_of(const boundary::Carried& packet) {
+  const auto router_at = [&](size_t at) -> uint64_t {
+    if (at >= packet.route.size()) return 0;
+    return 1 + 2 * uint64_t{number(packet.route[at])} + (at == 0 || at + 1 == packet.route.size());
+  };
+  return (packet.position == 0 ? 0 : router_at(packet.position - 1)) << 24 | router_at(packet.position + 1);
+}
+
 template <typename T>
 std::vector<T> copy_of(std::span<const T> view) {
   return {view.begin(), view.end()};
@@ -15,7 +28,7 @@ std::vector<T> copy_of(std::span<const T> view) {
 void EventQueue::take() {
   INVARIANT(taken_.empty());
   taken_.swap(added_);
-  floods_ = {};
+  floods_.clear();
   has_news_ = false;
 }
 
@@ -26,34 +39,34 @@ void EventQueue::deliver(Instant now) {
 }
 
 void EventQueue::on(const boundary::HandshakeMessage& event) {
-  if (!admits(kGreetings)) return;
+  if (!admits(kGreetings, number(event.neighbor), kMostOfANeighbor)) return;
   add([this, from = event.neighbor, bytes = copy_of(event.datagram)] {
     control_.links.on(boundary::HandshakeMessage{from, bytes});
   });
 }
 
 void EventQueue::on(const boundary::OtherVersion& event) {
-  if (admits(kGreetings)) pass(control_.links, event);
+  if (admits(kGreetings, number(event.neighbor), kMostOfANeighbor)) pass(control_.links, event);
 }
 
 void EventQueue::on(const boundary::Misrouted& event) {
-  if (admits(kMisrouted)) pass(control_.packets, event);
+  if (admits(kMisrouted, number(event.neighbor), kMostOfANeighbor)) pass(control_.packets, event);
 }
 
 void EventQueue::on(const boundary::Surplus& event) {
-  if (!admits(kSurplus)) return;
+  if (!admits(kSurplus, 0, kMostSurplus)) return;
   add([this, bytes = copy_of(event.packet.bytes)] {
     control_.packets.on(boundary::Surplus{wire::Packet::parse(bytes).value()});
   });
 }
 
 void EventQueue::on(const boundary::Carried& event) {
-  if (!admits(kCarried)) return;
+  if (!admits(kCarried, surroundings_of(event), 1)) return;
   add_quietly([this, route = event.route, at = event.position] { control_.packets.on(boundary::Carried{route, at}); });
 }
 
 void EventQueue::on(const boundary::ProbePassed& event) {
-  if (admits(kCarried)) pass(control_.packets, event);
+  if (admits(kProbes, 0, 1)) pass(control_.packets, event);
 }
 
 void EventQueue::on(const boundary::Sampled& event) {

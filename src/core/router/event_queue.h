@@ -31,9 +31,8 @@ class EventQueue final : boundary::LinkEvents,
   void deliver(Instant now);
 
  private:
-  // Anyone can cause these, or one comes with each packet. Beyond this many of a kind in one turn they are dropped.
-  enum Flood : uint8_t { kGreetings, kMisrouted, kSurplus, kCarried, kFloods };
-  static constexpr size_t kMostOfAFlood = 1024;
+  // Anyone can cause these, or one comes with each packet. So a turn takes only so many that are alike.
+  enum Flood : uint8_t { kGreetings, kMisrouted, kSurplus, kCarried, kProbes };
 
   struct Waiting {
     Instant due;
@@ -41,7 +40,7 @@ class EventQueue final : boundary::LinkEvents,
   };
 
   void add_quietly(Action action) { added_.push_back(std::move(action)); }
-  bool admits(Flood kind) { return floods_.at(kind)++ < kMostOfAFlood; }
+  bool admits(Flood kind, uint64_t likeness, size_t most) { return floods_[likeness << 8 | kind]++ < most; }
   // For an event that holds no view.
   void pass(auto& listener, const auto& event) {
     add([&listener, event] { listener.on(event); });
@@ -78,7 +77,7 @@ class EventQueue final : boundary::LinkEvents,
   std::function<Duration()> delay_;
   std::vector<Action> added_;
   bool has_news_ = false;
-  std::array<size_t, kFloods> floods_{};
+  HashMap<uint64_t, size_t> floods_;
   std::vector<Action> taken_;
   std::deque<Waiting> waiting_;
 };
