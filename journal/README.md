@@ -207,13 +207,15 @@ Speed: [where-the-time-goes](runs/where-the-time-goes.md), [collapse](decisions/
 | [last-check-0.3.0-speed.md](runs/last-check-0.3.0-speed.md) | 640 processes and one router's transit, before and after the fixes of 0.3.0 | Measurements. The 640 are slower, and the cause is not known |
 | [last-check-0.3.0-promises.md](runs/last-check-0.3.0-promises.md) | The promises, checked from outside after the last fixes of 0.3.0 | A record of 529ba299 |
 | [manual.md](decisions/manual.md) | One page of 118 KB becomes a design, a protocol and a policy | Stands |
-| [the-boundary.md](decisions/the-boundary.md) | Taking the control plane out of the data plane's reach, and the rules that replace the one thread | Begun |
-| [unmerged.md](decisions/unmerged.md) | The control thread, several workers and shorter steps: built, and not in the product | Patches |
+| [the-boundary.md](decisions/the-boundary.md) | Taking the control plane out of the data plane's reach, and the rules that replace the one thread | Stands |
+| [the-workers-table.md](decisions/the-workers-table.md) | A worker forwards by a table, and asks the control plane nothing | Stands |
+| [control-thread.md](decisions/control-thread.md) | The control plane on its own thread: holds, the lease and planted bugs | Stands. A hold has no bound |
+| [unmerged.md](decisions/unmerged.md) | Several workers and shorter steps: built, and not in the product | Patches |
 | [what-if.md](decisions/what-if.md) | Forecasts by the routers' own planner, and how far off they are | Stands. The aim of 10 points is missed |
 | [link-probes.md](decisions/link-probes.md) | `tally trace`, and probes that name a box between two routers | Stands |
 | [arm64.md](decisions/arm64.md) | A fallback that gives the same bytes, a library that did not, and the container image | Stands |
 | [forward-secrecy.md](decisions/forward-secrecy.md) | One exchange for each pair and boot, then a chain of keys | Built, as a patch |
-| [the-move.md](decisions/the-move.md) | Folders for two planes, and the field's words in the code | Stands. The boundary is not built |
+| [the-move.md](decisions/the-move.md) | Folders for two planes, and the field's words in the code | Stands |
 | [incident-drill.md](runs/incident-drill.md) | A newcomer's drill | A record of the first version |
 
 ## Bugs

@@ -87,7 +87,6 @@ Designs that were built and lost, or were not finished. Each lies beside the pag
 | [thin-queues-variants.patch](decisions/thin-queues-variants.patch) | cf3b77ce |
 | [threads-bundles.patch](decisions/threads-bundles.patch) | a47abf1f |
 | [trains-variants.patch](decisions/trains-variants.patch) | 853bf6d6 |
-| [unmerged-planes.patch](decisions/unmerged-planes.patch) | 120e818b |
 | [unmerged-scale.patch](decisions/unmerged-scale.patch) | 5ebefdb3 |
 | [unmerged-workers.patch](decisions/unmerged-workers.patch) | 248294f1 |
 | [vector-hashes-aegis.patch](decisions/vector-hashes-aegis.patch) | ad2f4c8d |

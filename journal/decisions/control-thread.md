@@ -1,6 +1,6 @@
 # The control plane on a thread of its own
 
-**State:** built. It continues [the boundary](the-boundary.md), beside [the worker's table](the-workers-table.md). [The manual](../../docs/reference/planes.md) says what came of it. There is still one worker.
+**State:** stands, and is the default. It continues [the boundary](the-boundary.md), beside [the worker's table](the-workers-table.md). [The manual](../../docs/reference/planes.md) says what came of it. There is still one worker.
 
 ## The problem
 
@@ -52,6 +52,15 @@ Six sites of Harrowgate in the simulator, with the planes apart: 96 routers at 4
 Attackers were excluded in 0.155 s, against 0.125 s on one thread, and named in 0.64 against 0.66. That is one run of each.
 In 200 random scenarios a few holds did pass 1.5 ms, in the account's tick among others. They were not traced.
 
+Three real routers in a row, with `threads: 2`, on seven cores where a compiler ran at idle priority. For 12 s each was asked for its full status every second, and reloaded three times. One run of each, timed with a patch that is not kept.
+
+| load | holds | the longest, in processor time | the worker's turns | it waited over 1 ms | over 2 ms | at most |
+|---|---|---|---|---|---|---|
+| one TCP flow, 4.9 Gbit/s | 21,368 | 0.54 ms | 123,045 | 9 times | once | 2.2 ms |
+| 330,000 packets/s of 64 bytes | 21,329 | 0.64 ms | 170,874 | 9 times | 7 times | 4.2 ms |
+
+Each router had three or four holds of over 0.26 ms, as many as its reloads. So the long waits were not for work: a thread was kept off its core, or was slow to wake. The aim of 2 ms is met by the work, and missed by the wait.
+
 ## The planted bugs
 
 `scripts/planted-bugs` has one for each [rule](../../docs/reference/protocol.md#between-the-planes). Each was applied and run by hand, and the script's new kinds of header were not run.
@@ -77,21 +86,40 @@ There is no ring yet, so the bugs of rules 2 and 3 stand for one: a queue that t
 | 1000 to 1239 | 200 ms | none | 1085, 1107, 1153 and 1211 |
 | the same | one thread | none | 1153 and 1211 |
 
-In 158 and 1153 the routers seal nothing for the last 20 s. Of nine redraws, 158 fails four apart and one on one thread, and 1153 all nine either way. In the others a stream is out for 4 to 6 s. None was traced.
+In 158 and 1153 the routers seal nothing for the last 20 s. Of nine redraws, 158 fails four apart and one on one thread, and 1153 all nine either way. In the others a stream is out for 4 to 6 s.
+
+1153 and 1211 fail alike at 0d33c3a5, which has none of this work. In 1153 every host reboots and two attackers stay away, which is [the wait for the operator](../bugs/open/waits-for-the-operator.md): with `operator_resumes` it passes, apart too.
+In 1211 queues drop 36% of all packets, so it looks like [a starving stream](../bugs/open/starving-streams.md). The others were not traced.
+
+## Checks before it became the default
+
+CHECKS
+
+## A second reading
+
+A second reader followed the eight rules, `came_up_before`, the lock and the keys, and found no way to have a correct router blamed. Three finds are mended:
+
+| find | mend |
+|---|---|
+| All neighbours shared one cap of 1,024 handshake messages a turn, so a flood in one name crowded out the others' | 256 for each |
+| A drain was shown the first 1,024 packets of a turn. Beside a thick flow it could miss a thin one, and read as idle | It is shown one for each pair of neighbours |
+| The host's time was as of a turn's start, and the router's as of the worker's. A pause in between read as a wrong clock | Both are as of the latter. No test shows this |
 
 ## Wrong guesses
 
 - **That a fair lock is the safe one.** It was handed to the control plane's thread while that slept, so packets waited for the scheduler. With eight tests on four cores, a router took itself for too slow after a pause, and discarded its backlog, in 11 of 24 runs. On one thread it did so in none. The worker offers the lock for 3 µs to a thread that spins, and that made it none of 24.
 - **That an ended session is harmless, as a message for it is dropped.** A second reader found that its doubt ends with it, just when the worker has found a rollback. A router could then accuse with its own answer, which needs no sending. The question names its session.
 - **That an outdated standing may serve until the next packet asks.** After an egress had come back, a flow's first packet went to the other one, and its second did not. The worker asks as soon as a standing in use is outdated.
+- **That the thread had broken a test of prefixes,** which failed 3 times in 28. Under load it fails 5 times in 200 with the thread, and 5 in 200 without this work. Routes follow the map up to 20 ms late, and the test asked for one as soon as the links were up. `Mesh.converge` waits for the routes too.
 - **That a router which leaves for a failed disk does so for good.** Its worker never ran again, and 4 of 80 random scenarios showed it.
 
 ## Not done
 
-1. **A hold has no bound.** The account's tick takes 2,048 segments or a tenth of all in one. A lookup sorts the log, which took 3 ms at a million packets/s. A reload, the underlay's probes and a status of many segments hold the worker too. So 2 ms is measured only for the run above, and not at 3,200 routers or at line rate.
+1. **A hold has no bound.** The account's tick takes 256 segments in one, where it took 2,048 or a tenth of all. But a lookup sorts the log, which took 3 ms at a million packets/s. A pardon and a full status walk all segments, and a contradiction is verified and accused in a hold. Nothing was measured at 3,200 routers.
 2. Reports, probes and the enforcing of new blame go by the control plane's polls, so they wait for it within the lease.
 3. The control plane's lag makes an ingress shed, though that frees no time on its thread.
 4. Random scenarios have a delay only with `--queue-delay-ms`. To draw one would redraw the suite's seeds, and their rates must then be recorded.
 5. The simulator runs no packet between two holds of one turn. Only the daemon under ThreadSanitizer tries that.
-6. Two tests of `test_threads.py` with a slow router each failed once, on four shared cores. Their routers have one thread. That was not traced.
+6. Each hold is followed by a whole batch, so on a full router 128 summaries make the control plane wait for 128 batches. The time to name an attacker at full rate was not measured with the thread.
 7. A stage's hooks serve both planes, so the lab's routers have one thread. No real attacker has met a router with two.
+8. After a pause in the middle of the control plane's turn, an ingress may time packets out and trace them while their reports wait in the socket. What it signs stays true.
