@@ -93,7 +93,11 @@ In 1211 queues drop 36% of all packets, so it looks like [a starving stream](../
 
 ## Checks before it became the default
 
-CHECKS
+| check | result |
+|---|---|
+| `tests/e2e` but for those that run alone, 14 at once on seven cores | 1,706 passed. One failed, in the lab, whose routers have one thread: it had failed before too, and 86e260a6 mends it |
+| 222 of those under ThreadSanitizer, with the two under load | all passed, with no report |
+| the C++ suite | one failed: `seed-16000599`, where a stream starves for 6 s on its own seed. On 200 others it fails twice, both with this work and without |
 
 ## A second reading
 

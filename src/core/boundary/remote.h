@@ -1,6 +1,6 @@
 // How the control plane reaches a part of a worker. It either tells it something and does not wait, or holds the worker
-// and then reads and calls it at will. A worker waits for nothing but a hold, so a hold must be short: it has no search
-// and no walk of the map.
+// and then reads and calls it at will. A worker waits for nothing but a hold, so a hold must be short: one step, such
+// as a summary or a slice of the accounts.
 //
 // On one thread there is no gate, and both are plain calls.
 #pragma once
