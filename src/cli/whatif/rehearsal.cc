@@ -84,13 +84,12 @@ double Rehearsal::obey(const Primaries& before) {
   return bps;
 }
 
-// One demand's flows, as Steering::check_routes moves them.
+// One demand's flows, which have a route that must be left.
 double Rehearsal::reroute(std::span<const Flow> flows, const std::vector<Route>& before, std::vector<Flow>& out) {
   steer::PrimaryRoutes primaries;
   primaries.set(before);
   primaries.set(primaries_of(flows[0].demand).all());
   primaries_[flows[0].demand] = primaries;
-  const size_t slots = primaries.all().size() > 1 ? limits::kFanOut * limits::kFanOut : 1;
   double left_bps = 0;
   for (const Flow& flow : flows) {
     if (must_leave(flow)) {
@@ -99,7 +98,7 @@ double Rehearsal::reroute(std::span<const Flow> flows, const std::vector<Route>&
       out.push_back(flow);
       continue;
     }
-    const size_t count = std::max<size_t>(slots, flow.bucket_count);
+    const size_t count = std::max<size_t>(primaries.least_buckets(), flow.bucket_count);
     const double bps = flow.bps * flow.bucket_count / static_cast<double>(count);
     for (size_t bucket = flow.bucket; bucket < count; bucket += flow.bucket_count) {
       out.push_back({path_for(primaries.of(bucket)), bps, flow.demand, static_cast<uint16_t>(bucket),
@@ -157,7 +156,7 @@ bool Rehearsal::relieve(const std::vector<size_t>& losers, const Carriage& carri
   return has_changed;
 }
 
-// As Steering::look.
+// The planner decides, as in a router. But a probe is answered at once.
 bool Rehearsal::look(size_t flow, double loss) {
   const Flow& one = flows_[flow];
   report(*one.path);
@@ -170,10 +169,10 @@ bool Rehearsal::look(size_t flow, double loss) {
   if (!bucket.is_finest && bucket.bps > planner.most_bps(bucket)) return divide(flow, limits::kFanOut), true;
   const Route& primary = primaries_of(one.demand).of(one.bucket);
   const std::optional<Route> found = planner.candidate(bucket, primary);
-  if (!found || found->empty()) return false;
-  if (one.bucket_count == limits::kMostBuckets && planner.fits_nowhere(bucket, *found))
-    return divide(flow, limits::kMostWays), true;
-  if (!planner.is_better(*found, bucket, primary)) return false;
+  if (!found) return false;
+  const auto step = planner.step_for(bucket, *found, primary, one.bucket_count == limits::kMostBuckets);
+  if (step == steer::Planner::Step::kStay) return false;
+  if (step == steer::Planner::Step::kSplit) return divide(flow, limits::kMostWays), true;
   bucket.candidate = *found;
   planner.on_probe(bucket);
   const Path& probed = *path_for(*found);

@@ -35,4 +35,8 @@ class Verdicts {
   std::vector<Route> blamed_;
 };
 
+// A finding on so many accusations has over 3 kB, and takes a millisecond to check. It is offered, and not sent
+// unasked.
+constexpr bool is_large_finding(size_t accusations) { return accusations > 8; }
+
 }  // namespace tallymesh::verdict

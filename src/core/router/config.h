@@ -48,7 +48,7 @@ struct RouterConfig {
   // Record verdicts and raise alerts, but move no traffic. It lets an operator see what the routers would do, at no
   // risk; that gain was not measured. Off, because it protects nobody, and even with no attacker more is lost (GEANT at
   // 300 packets/s: 2.3 to 2.4% against 1.7 to 1.9%). Turn it on for a first deployment, or as a baseline.
-  // See journal/decisions/steering.md and journal/runs/incident-drill.md.
+  // See journal/runs/earlier-results/steering.md and journal/runs/incident-drill.md.
   bool observe_only = false;
   // Whether a mesh that was down as a whole begins to seal by itself only at a host whose clock is synchronised.
   // Without that, one whose disks and clocks have all gone back seals old epochs again. See

@@ -97,8 +97,7 @@ struct Record {
   // Earlier releases stored none with some records. The epoch tells in which second those were made.
   Date date() const { return taken.at > 0 ? taken : Date{std::max(epoch - (limits::kDelta + 1.0), 1.0)}; }
   bool blames() const { return verdict && is_blame(*verdict); }
-  // Over 3 kB, and a millisecond to check.
-  bool is_large() const { return grounds->size() > 8; }
+  bool is_large() const { return is_large_finding(grounds->size()); }
   bool convicts_by_witnesses() const { return kind == Kind::kFinding && parties.size() == 1; }
   // Some pardons only uphold or lift convictions.
   bool kills_keys() const { return kind == Kind::kPardon && parties[0].generation > 0; }

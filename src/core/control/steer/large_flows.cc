@@ -3,12 +3,6 @@
 #include "control/steer/steering.h"
 
 namespace tallymesh::steer {
-namespace {
-
-// The most that a flow may lose for being whole again: as much as a rescued one does before it is split.
-constexpr double kWholeLoss = 2 * limits::kClaimedLoss;
-
-}  // namespace
 
 bool Steering::is_large_and_loses(const Bucket& bucket) const {
   return bucket.bps > planner_.most_bps(bucket) && bucket.pressure(clock_.now()) > limits::kHeavyLoss;
@@ -17,14 +11,6 @@ bool Steering::is_large_and_loses(const Bucket& bucket) const {
 // Its links' load explains the loss, so to stay would show no dropper.
 bool Steering::is_drowning(const Bucket& bucket) const {
   return is_large_and_loses(bucket) && is_swamped(bucket, limits::kHeavyLoss);
-}
-
-// A router could claim room to draw all the parts, and then drop what it likes. So a flow that has been made whole goes
-// back to what worked.
-bool Steering::must_split(const Bucket& bucket, const Route& best, const Route& primary) {
-  if (planner_.fits_nowhere(bucket, best)) return true;
-  return bucket.was_split(clock_.now()) && bucket.bps > planner_.most_bps(bucket) &&
-         bucket.loss.lasting(clock_.now()) > kWholeLoss && !planner_.is_better(best, bucket, primary);
 }
 
 // Each link's load would be what it notes, and the parts that are elsewhere now.

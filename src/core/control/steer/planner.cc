@@ -233,6 +233,20 @@ bool Planner::fits_nowhere(const Bucket& bucket, const Route& best) {
   return must_leave && risk(best) < risk(bucket.route) && overflow > loss;
 }
 
+// A router could claim room to draw all the parts, and then drop what it likes. So a flow that has been made whole goes
+// back to what worked.
+bool Planner::must_split(const Bucket& bucket, const Route& best, const Route& primary) {
+  if (fits_nowhere(bucket, best)) return true;
+  return bucket.was_split(clock_.now()) && bucket.bps > most_bps(bucket) &&
+         bucket.loss.lasting(clock_.now()) > kWholeLoss && !is_better(best, bucket, primary);
+}
+
+Planner::Step Planner::step_for(const Bucket& bucket, const Route& candidate, const Route& primary, bool may_split) {
+  if (candidate.empty()) return Step::kStay;
+  if (may_split && must_split(bucket, candidate, primary)) return Step::kSplit;
+  return is_better(candidate, bucket, primary) ? Step::kProbe : Step::kStay;
+}
+
 Route Planner::whole_way(const Buckets& buckets, size_t index) {
   routing::Avoid avoid = strict(buckets[index].route.back());
   shunned_.charge(avoid, buckets[index].route);

@@ -8,8 +8,13 @@
 
 namespace tallymesh::steer {
 
+// The most that a flow may lose for being whole again: as much as a rescued one does before it is split.
+inline constexpr double kWholeLoss = 2 * limits::kClaimedLoss;
+
 class Planner {
  public:
+  enum class Step : uint8_t { kStay, kSplit, kProbe };
+
   Planner(RouterId self, const Clock& clock, crypto::Random& random, routing::RouteTable& table, const Prices& prices,
           const Suspects& suspects, const Shunned& shunned)
       : self_(self),
@@ -41,11 +46,11 @@ class Planner {
   // The primary route, if that will do; else the cheapest route that is as safe; else, for one that starves, a riskier
   // one. Nothing if this round has no search left for it.
   std::optional<Route> candidate(const Bucket& bucket, const Route& primary);
+  // What the bucket does about that candidate. Only one that can be divided no further `may_split`.
+  Step step_for(const Bucket& bucket, const Route& candidate, const Route& primary, bool may_split);
   // A probe has taken up some of the room that this round's searches found.
   void on_probe(const Bucket& bucket);
   bool is_better(const Route& route, const Bucket& bucket, const Route& primary);
-  // It must leave its route, but is too large for the best other one.
-  bool fits_nowhere(const Bucket& bucket, const Route& best);
   // The cheapest route for all the parts of a split flow, by links that are wide enough if there are such.
   Route whole_way(const Buckets& buckets, size_t index);
   // These two mind only what they are given, and the prices.
@@ -72,6 +77,9 @@ class Planner {
   bool needs_another_tree(const Bucket& bucket) const;
   bool needs_another_share(const Bucket& bucket) const;
   routing::Avoid off_full_links(routing::Avoid avoid, const Bucket& bucket) const;
+  // It must leave its route, but is too large for the best other one.
+  bool fits_nowhere(const Bucket& bucket, const Route& best);
+  bool must_split(const Bucket& bucket, const Route& best, const Route& primary);
   bool may_risk(const Route& route, const Bucket& bucket);
   std::optional<Route> search(const Bucket& bucket, Standard standard);
   routing::Avoid priced(routing::Avoid avoid, double bps, const Route& current);

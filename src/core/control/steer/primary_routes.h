@@ -14,6 +14,8 @@ class PrimaryRoutes {
   // Empty if there is no route. A bucket that is divided leaves its parts the same primary route.
   const Route& of(size_t bucket) const;
   const std::vector<Route>& all() const { return routes_; }
+  // With fewer, some of the routes would lack their share. Zero if any number will do.
+  size_t least_buckets() const { return routes_.size() > 1 ? kSlots : 0; }
 
  private:
   static constexpr size_t kSlots = limits::kFanOut * limits::kFanOut;

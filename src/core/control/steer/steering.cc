@@ -89,7 +89,7 @@ std::vector<Route> Steering::check_routes(RouterId egress, Destination& destinat
   const bool has_healed = !new_primary.empty() && new_primary != old_primary &&
                           cost_of(topology, new_primary) < cost_of(topology, old_primary) &&
                           (!suspects_.has_any(egress) || planner_.risk(new_primary) == 0);
-  while (destination.primaries.all().size() > 1 && buckets.size() <= limits::kFanOut) buckets.divide();
+  while (buckets.size() < destination.primaries.least_buckets()) buckets.divide();
   std::vector<Route> left;
   for (size_t index = 0; index < buckets.size(); ++index) {
     const Route& primary = destination.primary_of(index);
@@ -394,12 +394,13 @@ void Steering::look(const Look& look, std::vector<Route>& probes) {
   try_suspects(bucket);
   // Few buckets are so large, so they make no stampede. And it may take several probes to find room for one.
   if (is_large_and_loses(bucket) && !is_drowning(bucket)) bucket.patience /= kUrgency;
-  if (found->empty()) return;
-  if (!known.buckets.can_divide() && !known.buckets.is_part(look.bucket) && must_split(bucket, *found, primary)) {
+  const bool may_split = !known.buckets.can_divide() && !known.buckets.is_part(look.bucket);
+  const Planner::Step step = planner_.step_for(bucket, *found, primary, may_split);
+  if (step == Planner::Step::kStay) return;
+  if (step == Planner::Step::kSplit) {
     known.buckets.split(clock_.now(), look.bucket);
     return on_change_(look.egress);
   }
-  if (!planner_.is_better(*found, bucket, primary)) return;
   probe(bucket, *found, probes);
   prices_.on_probe(bucket.route, *found, bucket.bps);
   planner_.on_probe(bucket);

@@ -146,7 +146,6 @@ class Steering final : public count::Observer, public audit::Investigation::List
   // In large_flows.cc.
   bool is_large_and_loses(const Bucket& bucket) const;
   bool is_drowning(const Bucket& bucket) const;
-  bool must_split(const Bucket& bucket, const Route& best, const Route& primary);
   bool fits_whole(const Buckets& buckets, size_t index, const Route& route) const;
   bool may_join(const Buckets& buckets, size_t index, const Route& route);
   void seek_whole_ways(std::vector<Route>& probes);

@@ -1,6 +1,7 @@
 #include "dataplane/forward/route_filter.h"
 
 #include "boundary/long_routes.h"
+#include "boundary/verdicts.h"
 
 namespace tallymesh::forward {
 namespace {
@@ -13,7 +14,7 @@ Duration wait_at(size_t position, size_t routers) {
 // What a conviction takes beyond other news to cross so many links, if it is too large to be sent unasked.
 Duration offering_time(const count::Context& context, size_t links) {
   constexpr Duration kForEachLink = 120ms;  // an offer, a request and the finding, each with a batch at both ends
-  const bool is_offered = context.self.certificate.max_compromised >= 8;
+  const bool is_offered = verdict::is_large_finding(size_t{context.self.certificate.max_compromised} + 1);
   return is_offered ? std::min(kForEachLink * static_cast<int64_t>(links), limits::kLongestBarring / 2) : 0s;
 }
 
