@@ -49,3 +49,6 @@ The same two hosts can be built with FRR, with `resolve-via-default` on the firs
 
 **The argument, tried.** **It is no proof for BIRD either, so this stays a known issue.** A second reader agrees that the kernel does not tell the two hosts apart. But BIRD's control socket does, so an alarm is possible.
 And a firewall set whose entries expire after the hold time would cost the second host only that time, as with FRR. Neither was built.
+
+That set could be filled at an orderly stop, and so cost a running router nothing. But `tallyd` does not know the hold time, BIRD's is 240 s by default, and a session that finds its peer by the uplink never ends.
+So each planned stop would cut off every prefix with a second path for minutes, and a killed router would still leak. It was weighed, and not built.
