@@ -27,17 +27,33 @@ uint8_t Backlogs::Peak::seconds_at(Instant now) const {
   return steps == 0 ? 0 : kSeconds[steps - 1];
 }
 
-void Backlogs::on_waiting(RouterId neighbor, Duration time) { links_[neighbor].waited.add(context_.clock.now(), time); }
+bool Backlogs::Spell::is_over(Instant now) const { return until_ < now - kMostBehindShare; }
+
+void Backlogs::Spell::add(Instant now, size_t bytes, uint64_t capacity_bps, Duration most_ahead) {
+  if (is_over(now)) since_ = until_ = now;
+  const auto time = static_cast<double>(bytes) / busy_bytes_per_second(capacity_bps) * 1s;
+  until_ = std::min(until_ + std::chrono::duration_cast<Duration>(time), now + most_ahead);
+}
+
+void Backlogs::on_waiting(RouterId neighbor, Duration time) {
+  const Instant now = context_.clock.now();
+  Link& link = links_[neighbor];
+  link.waited.add(now, std::min(time, link.queued.length_at(now)));
+}
+
+// Here a burst does stand for a long spell, as it has yet to cross.
+void Backlogs::on_queued(RouterId neighbor, size_t bytes) {
+  if (const uint64_t capacity_bps = routing::capacity_of(context_.topology, context_.self.id(), neighbor))
+    links_[neighbor].queued.add(context_.clock.now(), bytes, capacity_bps, limits::kAccountMemory);
+}
 
 void Backlogs::on_arrival(RouterId neighbor, size_t bytes) {
   const uint64_t capacity_bps = routing::capacity_of(context_.topology, neighbor, context_.self.id());
   if (capacity_bps == 0) return;
   const Instant now = context_.clock.now();
   Link& link = links_[neighbor];
-  if (link.busy_until < now - kMostBehindShare) link.busy_since = link.busy_until = now;
-  const auto time = static_cast<double>(bytes) / busy_bytes_per_second(capacity_bps) * 1s;
-  link.busy_until = std::min(link.busy_until + std::chrono::duration_cast<Duration>(time), now + kMostAheadOfShare);
-  link.busy.add(now, now - link.busy_since);
+  link.arrived.add(now, bytes, capacity_bps, kMostAheadOfShare);
+  link.busy.add(now, link.arrived.length_at(now));
 }
 
 // A busy link is no news unless its sender says that summaries wait.

@@ -1,7 +1,8 @@
 // Summaries that wait for a thin link look, to the ends of their segments, just like summaries that a dropper
 // withholds. So both ends of such a link advertise it: the sender how long its summaries wait, and the receiver for how
 // long they have kept their share of the link busy. Only the lesser counts, so no router can claim a wait on an idle
-// link.
+// link. Nor does a sender advertise a wait that its link's load cannot explain: that would count for nothing, and where
+// routers stall it would keep up a storm. See journal/decisions/the-kick.md.
 #pragma once
 
 #include <map>
@@ -16,6 +17,7 @@ class Backlogs {
 
   // A summary has been waiting so long for the link to that neighbour.
   void on_waiting(RouterId neighbor, Duration time);
+  void on_queued(RouterId neighbor, size_t bytes);
   void on_arrival(RouterId neighbor, size_t bytes);
   // What this router is to advertise.
   std::vector<routing::Backlog> own() const;
@@ -33,11 +35,23 @@ class Backlogs {
     static constexpr std::array<uint8_t, 3> kSeconds{4, 8, 16};  // each stands for more than half of itself
     std::array<Instant, kSeconds.size()> until_{};
   };
+  // In which summaries keep their share of a link busy, at the least rate that counts.
+  class Spell {
+   public:
+    void add(Instant now, size_t bytes, uint64_t capacity_bps, Duration most_ahead);
+    Duration length_at(Instant now) const { return is_over(now) ? 0s : now - since_; }
+
+   private:
+    bool is_over(Instant now) const;
+
+    Instant since_{};
+    Instant until_ = Instant::never();
+  };
   struct Link {
     Peak waited;
     Peak busy;
-    Instant busy_since{};
-    Instant busy_until = Instant::never();  // by what has arrived, at the least rate that counts
+    Spell queued;
+    Spell arrived;
   };
 
   routing::Backlog advertised(RouterId router, RouterId neighbor) const;

@@ -325,8 +325,10 @@ void Exchange::send_message(const Summary& summary, size_t position) {
       admissions_.admit_backlog();
     if (is_repeat) return;
   }
-  if (context_.links.send(route[position + 1], outgoing_, line))
-    context_.counters.summary_bytes += outgoing_.ByteSizeLong();
+  if (!context_.links.send(route[position + 1], outgoing_, line)) return;
+  const size_t bytes = outgoing_.ByteSizeLong();
+  context_.counters.summary_bytes += bytes;
+  backlogs_.on_queued(route[position + 1], bytes);
 }
 
 // And answers an opening. A contradiction that its author has not signed properly, or that the ledger refuses, proves
