@@ -310,8 +310,10 @@ void Accounts::report_outage(const Route& route, Span span, Duration lost) {
   const routing::Topology& topology = context_.topology;
   const auto hop =
       find_hop(route, [&](RouterId a, RouterId b) { return !topology.was_up_since(a, b, began(span.first)); });
-  if (hop && !was_partitioned(topology, route, began(span.first)))
-    penalty_.report(route, {*hop, topology.failed_at(route[*hop], route[*hop + 1]), lost});
+  if (!hop) return;
+  const Outage outage{*hop, topology.failed_at(route[*hop], route[*hop + 1]), lost};
+  // The search passes the whole map, and in a shortage nearly every segment has an outage.
+  if (penalty_.heeds(outage) && !was_partitioned(topology, route, began(span.first))) penalty_.report(route, outage);
 }
 
 // Neither end forgets an interval that we have not settled, as the two age their entries alike.

@@ -95,7 +95,7 @@ void Penalty::report(const Route& subject, Offence offence, Instant when, Shown 
 }
 
 void Penalty::report(const Route& subject, const Outage& outage) {
-  if (is_fit_to_judge(outage.failed, Shown::kByWaiting) && account_of(subject).outages.add(outage))
+  if (heeds(outage) && account_of(subject).outages.add(outage))
     report(subject, Offence::kBlackouts, outage.failed, Shown::kByWaiting, outage.failed);
 }
 

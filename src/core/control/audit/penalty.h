@@ -35,6 +35,8 @@ class Penalty {
               Instant ended = Instant::max());
   // Likewise, once it is known what a failure has cost. Its hop is counted from this router.
   void report(const Route& subject, const Outage& outage);
+  // Whether that would count, for a caller that has much to work out first.
+  bool heeds(const Outage& outage) const { return is_fit_to_judge(outage.failed, Shown::kByWaiting); }
 
   // About once a second. Of this router's verdicts in force, those that have passed their probation.
   std::vector<Route> review(std::span<const verdict::Declaration> declared);
