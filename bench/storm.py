@@ -22,6 +22,12 @@ def cells(sums: Row, routers: int = 1) -> list[str]:
     return [*counts, *(f"{sums[kind + '_bytes'] / routers / 1e6:.2f}" for kind in SIZES)]
 
 
+def busiest(rows: list[Row]) -> float:
+    """The most packets that one router forwarded, against the mean."""
+    forwarded = [row["forwarded"] for row in rows]
+    return max(forwarded) * len(rows) / max(sum(forwarded), 1)
+
+
 def kinds_of(calm: dict[str, Row]) -> dict[str, list[str]]:
     """By what the routers did before the storm."""
     ingresses = sorted((name for name in calm if calm[name]["offered"]), key=lambda name: -calm[name]["offered"])
@@ -46,9 +52,9 @@ def main() -> None:
             by_second[int(line["second"])].append(rows[-1])
     heading = [*COUNTS, *(f"{kind}, MB" for kind in SIZES)]
     seconds = {second: total(rows) for second, rows in sorted(by_second.items())}
-    print(table(["second", "delivered, %", *heading],
-                [[second, f"{100 * sums['delivered'] / max(sums['offered'], 1):.1f}", *cells(sums)]
-                 for second, sums in seconds.items()]))
+    print(table(["second", "delivered, %", *heading, "busiest, against the mean"],
+                [[second, f"{100 * sums['delivered'] / max(sums['offered'], 1):.1f}", *cells(sums),
+                  f"{busiest(by_second[second]):.1f}"] for second, sums in seconds.items()]))
     first, end = args.storm
     calm, storm = {}, {}
     for name, rows in by_router.items():

@@ -95,7 +95,9 @@ Speed: [where-the-time-goes](runs/where-the-time-goes.md), [collapse](decisions/
 | [acquittals.md](decisions/acquittals.md) | Copies of the victim's packets acquit any suspect, within a budget | Stands. Amends [suspicion](decisions/suspicion.md) |
 | [false-suspects.md](decisions/false-suspects.md) | Two regressions traced, three rules that remember harm not kept, and the random runs' failures by cause | Stands. Amends [acquittals](decisions/acquittals.md) |
 | [one-set-of-rules.md](decisions/one-set-of-rules.md) | Steering has the same rules at every size | Stands |
-| [rails.md](decisions/rails.md) | Thirteen ways to spread a trunk, and 3,200 routers with the best | Stands. Three rows of the table are missed |
+| [rails.md](decisions/rails.md) | Thirteen ways to spread a trunk, and 3,200 routers with the best | Stands |
+| [short-steps.md](decisions/short-steps.md) | What made steps long at 3,200 routers, and the hub as sites return | Stands |
+| [the-whole-storm.md](decisions/the-whole-storm.md) | 3,200 routers in the rig, uncut and judged: a map fetched 27 times, and a convict's rail | Stands |
 | [crowded-cores.md](decisions/crowded-cores.md) | 18 small changes, each timed by itself at 640 processes, and why a hop costs more after the attacks | Stands. The aim is missed |
 | [thin-links.md](decisions/thin-links.md) | Why `excuses` failed: shunning crowded thin links, or one attacker never struck | Both are mended |
 | [costs-0.4.0.md](runs/costs-0.4.0.md) | What the fixes of 0.4.0 cost Harrowgate as 640 processes | No promise breaks. By medians of three noisy pairs, a hop takes 2.5% more CPU, loss is 15.3% against 10.6%, and bypass 0.68 s against 0.50 |
@@ -210,7 +212,7 @@ Speed: [where-the-time-goes](runs/where-the-time-goes.md), [collapse](decisions/
 | [the-boundary.md](decisions/the-boundary.md) | Taking the control plane out of the data plane's reach, and the rules that replace the one thread | Stands |
 | [the-workers-table.md](decisions/the-workers-table.md) | A worker forwards by a table, and asks the control plane nothing | Stands |
 | [control-thread.md](decisions/control-thread.md) | The control plane on its own thread: holds, the lease and planted bugs | Stands. A hold has no bound |
-| [unmerged.md](decisions/unmerged.md) | Several workers and shorter steps: built, and not in the product | Patches |
+| [unmerged.md](decisions/unmerged.md) | Several workers: built, and not in the product | Patches |
 | [what-if.md](decisions/what-if.md) | Forecasts by the routers' own planner, and how far off they are | Stands. The aim of 10 points is missed |
 | [link-probes.md](decisions/link-probes.md) | `tally trace`, and probes that name a box between two routers | Stands |
 | [arm64.md](decisions/arm64.md) | A fallback that gives the same bytes, a library that did not, and the container image | Stands |

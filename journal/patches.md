@@ -77,6 +77,7 @@ Designs that were built and lost, or were not finished. Each lies beside the pag
 | [patient-attackers-one-summary.patch](decisions/patient-attackers-one-summary.patch) | 0d33c3a5 |
 | [planned-work-markers.patch](decisions/planned-work-markers.patch) | 000d5ff7 |
 | [rails-model.patch](decisions/rails-model.patch) | 4079fcbe |
+| [short-steps-good-news.patch](decisions/short-steps-good-news.patch) | 5ebefdb3 |
 | [starved-routers.patch](decisions/starved-routers.patch) | 2deb9057 |
 | [summary-backlogs-excuse.patch](decisions/summary-backlogs-excuse.patch) | 1ea071e4 |
 | [suspicion-one-table.patch](decisions/suspicion-one-table.patch) | b1e4cc9a |
@@ -87,7 +88,6 @@ Designs that were built and lost, or were not finished. Each lies beside the pag
 | [thin-queues-variants.patch](decisions/thin-queues-variants.patch) | cf3b77ce |
 | [threads-bundles.patch](decisions/threads-bundles.patch) | a47abf1f |
 | [trains-variants.patch](decisions/trains-variants.patch) | 853bf6d6 |
-| [unmerged-scale.patch](decisions/unmerged-scale.patch) | 5ebefdb3 |
 | [unmerged-workers.patch](decisions/unmerged-workers.patch) | 248294f1 |
 | [vector-hashes-aegis.patch](decisions/vector-hashes-aegis.patch) | ad2f4c8d |
 | [vector-hashes-gcm.patch](decisions/vector-hashes-gcm.patch) | 439096a6 |

@@ -67,6 +67,8 @@ A rail does not depend on the way beyond, so the victim keeps its first hop thro
 
 ## What still stands in the way
 
+[A later page](short-steps.md) takes these up.
+
 From samples of the long steps of seed 1, taken every millisecond.
 
 - **The return makes a hub for two seconds.** The first router of a site to come up takes all eight rails, until the others have. It lost nothing here. Routes could keep off a site while most of it is still starting.

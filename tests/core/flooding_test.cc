@@ -52,5 +52,43 @@ TEST(ANeighborWhoseCertificateIsNotBelieved, HasAnsweredAndTheOthersAreStillAske
   EXPECT_EQ(topology.certificate(chain[3].self.id()), nullptr);
 }
 
+// Whether the last of these, one a step, goes in full to a neighbour that wants only offers. Good news has used up its
+// share of such links by then.
+bool goes_to_every_neighbor(const std::vector<std::pair<uint64_t, bool>>& boots_and_drains) {
+  constexpr RouterId kSource{0}, kNotFed{2};
+  audit::Chain chain(3 + 2 * limits::kManyLinks);
+  auto& node = chain[1];
+  Flooding flooding(node.self, chain.clock, node.counters, node.links, chain.topology, node.ledger.excluded());
+  pb::Inventory inventory;
+  flooding.open(kNotFed, inventory);
+  node.links.feeds().on_choice(kNotFed, /*only_offer=*/true);
+  bool was_sent = false;
+  chain.on_control = [&](RouterId, RouterId, pb::Control& message) {
+    return was_sent |= message.has_advertisement(), false;
+  };
+  const auto hear = [&](size_t author, uint64_t boot, bool is_drained) {
+    pb::Advertisement says;
+    says.set_router(author);
+    says.set_serial(chain[author].self.certificate.serial);
+    says.set_sequence(chain.topology.node(wire::router_id(author)).version.sequence + 1);
+    says.set_up("\xff");
+    says.set_boot(boot);
+    says.set_drained(is_drained);
+    EXPECT_FALSE(flooding.on_advertisement(kSource, wire::sign(says, chain[author].self.key)));
+    was_sent = false;
+    flooding.poll();
+    chain.wait(2 * audit::Chain::kStep);
+  };
+  for (size_t author = 4; author < 3 + 2 * limits::kManyLinks; ++author) hear(author, 1, false);
+  for (const auto& [boot, is_drained] : boots_and_drains) hear(3, boot, is_drained);
+  return was_sent;
+}
+
+TEST(ADrain, GoesToEveryNeighborOnceButNotIfItsRouterIsStarting) {
+  EXPECT_TRUE(goes_to_every_neighbor({{1, false}, {1, true}}));
+  EXPECT_FALSE(goes_to_every_neighbor({{1, false}, {1, true}, {1, true}}));
+  EXPECT_FALSE(goes_to_every_neighbor({{1, false}, {2, true}}));
+}
+
 }  // namespace
 }  // namespace tallymesh::routing

@@ -101,5 +101,22 @@ TEST(Naming, GivesUpOnAHardInstanceAndNamesNobody) {
   EXPECT_FALSE(is_named(of({60}), segments, 25));
 }
 
+// Twelve culprits have many accusers each. A triangle needs two more, though no two of its links are disjoint.
+TEST(Naming, TakesFewStepsWhereMostAccusersLieInOneSegmentOnly) {
+  Segments segments;
+  uint16_t next = 0;
+  for (uint16_t culprit = 1000; culprit < 1012; ++culprit) {
+    for (int accusers = 0; accusers < 21; ++accusers) segments.push_back(of({next++, culprit}));
+  }
+  for (int triangles = 0; triangles < 5; ++triangles, next += 3) {
+    const uint16_t second = next + 1, third = next + 2;
+    segments.insert(segments.end(), {of({next, second}), of({second, third}), of({third, next})});
+  }
+  const uint64_t before = naming_steps();
+  EXPECT_TRUE(need_more_than(21, segments));
+  EXPECT_TRUE(are_explained_by(22, segments));
+  EXPECT_LT(naming_steps() - before, 20 * segments.size());
+}
+
 }  // namespace
 }  // namespace tallymesh::verdict

@@ -20,6 +20,7 @@ class Holder final : Offers::Owner {
 
   std::map<RouterId, Offers::Item> items;
   std::vector<RouterId> requested;  // authors
+  std::optional<RouterId> kept_waiting;
   Offers offers;
 
  private:
@@ -27,6 +28,7 @@ class Holder final : Offers::Owner {
     return items.contains(author) ? items.at(author) : Offers::Item();
   }
   void on_requested(RouterId, RouterId author) override { requested.push_back(author); }
+  bool keeps_waiting(RouterId neighbor) const override { return neighbor == kept_waiting; }
   pb::Offers& offers_in(pb::Control& message) const override { return *message.mutable_advertisement_offers(); }
 };
 
@@ -66,6 +68,19 @@ TEST_F(AnOffer, IsTakenUpFromOneNeighborAndATurnLaterFromAll) {
   EXPECT_EQ(holders_[0].requested.size() + holders_[2].requested.size(), 1);
   take_turns(1);
   EXPECT_EQ(holders_[0].requested.size() + holders_[2].requested.size(), 2);
+}
+
+TEST_F(AnOffer, OfANeighborThatIsKeptWaitingIsTakenUpOnlyAfterwards) {
+  hold(0, 5);
+  hold(2, 5);
+  holders_[1].kept_waiting = kFirst;
+  take_turns(3);
+  EXPECT_THAT(holders_[2].requested, ElementsAre(kAuthor));
+  take_turns(10);
+  EXPECT_THAT(holders_[0].requested, IsEmpty());
+  holders_[1].kept_waiting.reset();
+  take_turns(1);
+  EXPECT_THAT(holders_[0].requested, ElementsAre(kAuthor));
 }
 
 TEST_F(AnOffer, OfWhatIsHeldOrOlderIsNotTakenUp) {
@@ -111,6 +126,18 @@ TEST_F(AnOffer, OfEveryPossibleRouterIsKeptOnlyInPartAndNotAwaitedForLong) {
   EXPECT_FALSE(offers.awaits_listed(kFirst));
 }
 
+TEST_F(AnOffer, OfTheNewsOfAFewSitesTakesUnderAByteForEachRouter) {
+  constexpr uint16_t kAuthors = 96;
+  for (uint16_t id = 0; id < kAuthors; ++id) {
+    for (Holder& holder : holders_) holder.items[RouterId{id}] = {{1, 5}, as_bytes(std::string_view("body"))};
+    holders_[0].offers.offer(kMiddle, RouterId{id});
+  }
+  size_t bytes = 0;
+  chain_.on_control = [&](RouterId, RouterId, pb::Control& message) { return bytes += message.ByteSizeLong(), false; };
+  take_turns(10);
+  EXPECT_THAT(bytes, testing::AllOf(testing::Gt(0), testing::Lt(kAuthors)));
+}
+
 class AWholeMap : public AnOffer {
  protected:
   static constexpr uint16_t kAuthors = 3200;
@@ -132,6 +159,21 @@ TEST_F(AWholeMap, IsOfferedInUnderAByteForEachRouter) {
   take_turns(10);
   EXPECT_THAT(bytes, testing::AllOf(testing::Gt(0), testing::Lt(kAuthors)));
   EXPECT_THAT(holders_[0].requested, IsEmpty());
+}
+
+TEST_F(AWholeMap, IsSpeltOutOnlyWhereItDiffersThoughMoreNewsKeepsComing) {
+  holders_[1].items[kAuthor].version = {1, 4};
+  size_t bytes = 0;
+  chain_.on_control = [&, pass_on = chain_.on_control](RouterId from, RouterId to, pb::Control& message) {
+    bytes += message.advertisement_offers().entries().size();
+    return pass_on(from, to, message);
+  };
+  for (int turn = 0; turn < 10; ++turn) {
+    for (uint16_t id = 320; id < 640; ++id) holders_[0].offers.offer(kMiddle, wire::router_id(id + turn % 4 * 320));
+    take_turns(1);
+  }
+  EXPECT_THAT(holders_[0].requested, ElementsAre(kAuthor));
+  EXPECT_LT(bytes, 1000);
 }
 
 TEST_F(AWholeMap, YieldsEachItemThatIsMissingOlderOrARival) {

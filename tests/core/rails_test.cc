@@ -40,8 +40,8 @@ class ALineOfSites : public testing::Test {
   void remove(RouterId a, RouterId b) { links_.erase(std::minmax(a, b)); }
 
   // Those that steering gives some edge routers of the first site, to four of the last.
-  Routes routes() {
-    const Topology topology = map();
+  Routes routes() { return routes_in(map()); }
+  Routes routes_in(const Topology& topology) {
     Routes all;
     for (int ingress = 0; ingress < kIngresses; ++ingress) {
       const wire::Self self{{}, crypto::SecretKey({}), {.id = edge(0, ingress), .max_adjacent = 2}};
@@ -67,10 +67,12 @@ class ALineOfSites : public testing::Test {
     }
   }
 
-  Routes avoided;
-
- private:
   Topology map() const {
+    Topology topology;
+    advertise(topology);
+    return topology;
+  }
+  void advertise(Topology& topology) const {
     std::map<RouterId, wire::Certificate> certificates;
     std::map<RouterId, std::string> up;
     for (const auto& [ends, one] : links_) {
@@ -81,22 +83,25 @@ class ALineOfSites : public testing::Test {
         links.push_back({far, one.cost, one.bps});
       }
     }
-    Topology topology;
     for (auto& [id, certificate] : certificates) {
       certificate.id = id;
-      certificate.site = std::to_string(number(id) / kPerSite);
+      if (has_sites) certificate.site = std::to_string(number(id) / kPerSite);
       pb::Advertisement says;
       says.set_up(up[id]);
-      topology.install(clock_.now(), std::make_shared<wire::Certificate>(certificate), says, {});
+      const auto known = topology.node(id).certificate;
+      topology.install(clock_.now(), known ? known : std::make_shared<wire::Certificate>(certificate), says, {});
     }
-    return topology;
   }
 
-  std::map<std::pair<RouterId, RouterId>, Link> links_;
+  Routes avoided;
+  bool has_sites = true;
   Clock clock_{Instant(1h), MeshTime(1h)};
   Counters counters_;
-  crypto::Random random_{{}};
   verdict::ExcludedSet excluded_;
+
+ private:
+  std::map<std::pair<RouterId, RouterId>, Link> links_;
+  crypto::Random random_{{}};
 };
 
 TEST_F(ALineOfSites, SharesItsTrunkEvenlyWithOneSegmentForEachRail) {
@@ -142,6 +147,13 @@ TEST_F(ALineOfSites, LeavesOutRoutersLinksAndSegmentsThatAreAvoided) {
   EXPECT_GT(share_of(all, {core(3, 1)}), 0.2);
 }
 
+TEST_F(ALineOfSites, ScattersTheRailOfARouterThatIsAvoidedOverItsSite) {
+  avoided = {{core(2, 1)}};
+  const Routes all = routes();
+  for (int rail = 0; rail < kCores; ++rail)
+    EXPECT_NEAR(share_of(all, {core(2, rail)}), rail == 1 ? 0 : 1.0 / (kCores - 1), 0.05) << rail;
+}
+
 TEST_F(ALineOfSites, LeavesTheRailAtTheLastSiteForAnEgressWithOneLink) {
   for (int egress = 0; egress < 4; ++egress) {
     for (int rail = 1; rail < kCores; ++rail) remove(core(kSites - 1, rail), edge(kSites - 1, egress));
@@ -149,6 +161,82 @@ TEST_F(ALineOfSites, LeavesTheRailAtTheLastSiteForAnEgressWithOneLink) {
   const Routes all = routes();
   EXPECT_EQ(share_of(all, {core(kSites - 1, 0)}), 1);
   EXPECT_NEAR(share_of(all, {core(kSites - 2, 0)}), 1.0 / kCores, 0.05);
+}
+
+// Longer links lead round the middle site.
+class ALineWithABypass : public ALineOfSites {
+ protected:
+  ALineWithABypass() {
+    for (int rail = 0; rail < kCores; ++rail) link(core(1, rail), core(3, rail)) = {300};
+    advertise(topology_);
+  }
+  // Those of the middle site's routers.
+  void bring_up(int rails) {
+    for (int rail = 0; rail < kCores; ++rail) {
+      for (int far = 0; far < kCores; ++far)
+        link(core(2, rail), core(1, far)).is_up = link(core(2, rail), core(3, far)).is_up = rail < rails;
+    }
+    clock_.advance(clock_.now() + 1s);
+    advertise(topology_);
+  }
+
+  Topology topology_;
+};
+
+TEST_F(ALineWithABypass, KeepsOffASiteThatReturnsUntilItIsWhole) {
+  bring_up(0);
+  bring_up(1);
+  EXPECT_EQ(share_of(routes_in(topology_), {core(2, 0)}), 0);
+  bring_up(kCores);
+  expect_even_shares(routes_in(topology_));
+}
+
+TEST_F(ALineWithABypass, DoesNotWaitLongForTheRestOfASite) {
+  bring_up(0);
+  bring_up(1);
+  RouteTable table(edge(0, 0), clock_, counters_, topology_, excluded_);
+  EXPECT_EQ(table.common().of(core(2, 0)), kDoubted);
+  clock_.advance(clock_.now() + Rails::kLongestReturn);
+  table.poll();
+  EXPECT_EQ(table.common().of(core(2, 0)), 0);
+}
+
+TEST_F(ALineWithABypass, StaysOnASiteOfWhichOneRouterHasLasted) {
+  bring_up(1);
+  bring_up(2);
+  const Routes all = routes_in(topology_);
+  EXPECT_EQ(share_of(all, {core(2, 0)}) + share_of(all, {core(2, 1)}), 1);
+}
+
+// All of one neighbouring site lie, and one router within. Each link that has lasted has two correct ends.
+TEST_F(ALineWithABypass, KeepsOffNoSiteForLiarsThatFlapTheirLinks) {
+  const auto flap_and_ask = [&] {
+    for (const bool is_up : {false, true}) {
+      for (int far = 0; far < kCores; ++far) {
+        for (int rail = 0; rail < kCores; ++rail) link(core(2, rail), core(1, far)).is_up = is_up && far > 0;
+        link(core(2, 0), core(3, far)).is_up = is_up;
+      }
+      clock_.advance(clock_.now() + 500ms);
+      advertise(topology_);
+    }
+    return RouteTable(edge(0, 0), clock_, counters_, topology_, excluded_).common().of(core(2, 1));
+  };
+  EXPECT_EQ(flap_and_ask(), 0);
+  bring_up(0);
+  bring_up(kCores);
+  const Instant until = clock_.now() + Rails::kLongestReturn;
+  for (int second = 0; second < 10; ++second) {
+    const Penalty penalty = flap_and_ask();
+    EXPECT_EQ(penalty, clock_.now() < until ? kDoubted : 0) << second;
+  }
+}
+
+TEST_F(ALineWithABypass, KeepsOffNoRouterThatReturnsIfCertificatesNameNoSites) {
+  has_sites = false;
+  topology_ = map();
+  bring_up(0);
+  bring_up(1);
+  EXPECT_EQ(RouteTable(edge(0, 0), clock_, counters_, topology_, excluded_).common().of(core(2, 0)), 0);
 }
 
 }  // namespace

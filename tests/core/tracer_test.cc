@@ -146,5 +146,32 @@ TEST_F(ATrace, OfAnAlteredPacketGoesUpstreamFromTheEgress) {
   EXPECT_THAT(chain_[0].verdicts(), ElementsAre("accused:b:c"));
 }
 
+// What the asker gets back for each of two traces, if the packets get that far.
+std::array<double, 2> refunds(size_t routers, size_t last) {
+  Chain chain(routers);
+  Auditor& own = chain[0].auditor;
+  Tracer tracer(own.context, own.penalty, [](auto&&...) {});
+  chain.on_control = [&](RouterId from, RouterId to, pb::Control& message) {
+    if (to != RouterId{0} || !message.has_testimony()) return true;
+    tracer.on_testimony(from, message.testimony());
+    return false;
+  };
+  std::array<double, 2> all{};
+  for (double& refund : all) {
+    const Buffer frame = chain.packet();
+    chain.carry(frame, 0, last);
+    tracer.ask(pb::MISSING, wire::RouteHeader::parse(frame).value().bytes);
+    chain.wait(2s);
+    refund = tracer.take_refund(pb::MISSING);
+  }
+  return all;
+}
+
+TEST(ALongTrace, IsRefundedOnlyIfItFindsANewContradiction) {
+  EXPECT_THAT(refunds(20, 2), ElementsAre(limits::traces_worth(20), 0));
+  EXPECT_THAT(refunds(20, 19), ElementsAre(0, 0));
+  EXPECT_THAT(refunds(10, 2), ElementsAre(0, 0));
+}
+
 }  // namespace
 }  // namespace tallymesh::audit

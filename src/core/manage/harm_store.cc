@@ -256,8 +256,8 @@ void HarmStore::save() {
     if (harm.last_at() < forgotten_before_ && std::cmp_less(book.harm_size(), limits::kMostHarms))
       *book.add_harm() = harm;
   }
-  if (std::exchange(saved_, news_in(book)) != saved_)
-    ledger.store_aside(verdict::Ledger::kHarmKey, book.SerializeAsString());
+  const std::string whole = book.SerializeAsString();
+  if (std::exchange(saved_, news_in(std::move(book))) != saved_) ledger.store_aside(verdict::Ledger::kHarmKey, whole);
 }
 
 void HarmStore::describe(steer::Forecast& forecast, pb::Status& status) const {

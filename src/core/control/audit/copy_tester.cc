@@ -8,6 +8,10 @@ constexpr routing::Penalty kTaken = routing::kPercent / 64;
 // Routers that the searches of one poll may pass: 3 to 8 ms. A victim does not wait for RouteTable::has_time, so this
 // comes on top.
 constexpr size_t kSearchWork = 12'800;
+// For an ingress that has seen no malice itself. A large one has lost some packet across every accused link, and has
+// the least time to spare.
+constexpr size_t kBystandersSearchWork = kSearchWork / 8;
+constexpr int kMaliceWeight = 2;
 
 // So long after an accusation, quick copies take twice their share of a link. Most routes round a suspect have a thin
 // link that is idle, and that sets the time to name it. See journal/runs/where-the-time-goes.md.
@@ -83,7 +87,7 @@ bool CopyTester::make_room(int weight) {
 
 void CopyTester::examine(const Route& route, std::span<const CustomerId> victims, std::span<const RouterId> suspects,
                          size_t harmed_length, bool saw_malice) {
-  const int weight = (saw_malice ? 2 : 0) + (suspects.empty() ? 0 : 1);
+  const int weight = (saw_malice ? kMaliceWeight : 0) + (suspects.empty() ? 0 : 1);
   std::erase_if(copy_tests_, [&](const auto& one) { return one.first == route.back() && one.second.is_retrial(); });
   if (table_.observe_only() || !(copy_tests_.contains(route.back()) || make_room(weight))) return;
   const auto [found, is_new] = copy_tests_.try_emplace(route.back());
@@ -141,7 +145,7 @@ void CopyTester::poll() {
   // The trouble that a convicted router meets is the mesh's answer to it, and no sign of another culprit.
   if (context_.ledger.excluded().is_convicted(context_.self.id())) copy_tests_.clear();
   if (copy_tests_.empty()) room_.clear();
-  most_work_ = table_.work() + kSearchWork;
+  work_before_ = table_.work();
   for (auto& [egress, copy_test] : copy_tests_) plan(egress, copy_test);
   std::erase_if(copy_tests_, [&](const auto& entry) {
     return context_.clock.now() > entry.second.until || (is_idle(entry.second) && !is_unfinished(entry.second));
@@ -220,8 +224,9 @@ void CopyTester::add_routes(RouterId egress, const CopyTest& copy_test, RouterId
     return std::pair(*std::prev(at), *std::next(at));
   };
   const size_t spare = suspect.accused_since && suspect.quick_left > 0 ? (context_.ledger.f() + 1) / 2 : 0;
+  const size_t most_work = copy_test.weight >= kMaliceWeight ? kSearchWork : kBystandersSearchWork;
   while (suspect.routes.size() <= context_.ledger.f() + spare) {
-    if (table_.work() >= most_work_) {
+    if (table_.work() >= work_before_ + most_work) {
       suspect.next_search = context_.clock.now();
       return;
     }

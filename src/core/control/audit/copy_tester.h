@@ -86,7 +86,7 @@ class CopyTester {
   std::map<RouterId, CopyTest> copy_tests_;  // by egress
   std::map<LinkId, TokenBucket> room_;       // in bytes
   std::vector<const Route*> copies_;
-  uint64_t most_work_ = 0;  // of the route table, by the end of this poll
+  uint64_t work_before_ = 0;  // of the route table, as this poll began
 };
 
 }  // namespace tallymesh::audit

@@ -240,18 +240,32 @@ void Investigation::on_surplus(const wire::Packet& packet) {
 
 void Investigation::poll() {
   harm_.poll();
+  surplus_traces_.spend(-tracer_.take_refund(pb::SURPLUS));
   const Instant now = context_.clock.now();
   std::erase_if(surplus_asked_, [&](const auto& asked) { return now - asked.second > limits::kTraceSpacing; });
-  std::erase_if(failures_, [&](const auto& failure) {
-    return now - failure.second.when > limits::kRunIdle || is_crash(failure.second);
-  });
-  for (auto& [key, first] : failures_) {
-    if (!first.again || may_yet_prove_a_crash(first)) continue;
-    listener_.on_suspicion(*std::exchange(first.again, {}));
-    if (!table_.has_time()) break;
-  }
+  review_failures();
   if (now > cases_last_until_) forget_cases();
   traces_.poll();
+}
+
+// A dark site leaves a large ingress with thousands, so those take turns.
+void Investigation::review_failures() {
+  constexpr size_t kFailuresAtOnce = 512;
+  auto at = failures_.size() <= kFailuresAtOnce ? failures_.begin() : failures_.lower_bound(next_failure_);
+  bool may_suspect = true;
+  for (size_t left = kFailuresAtOnce; left > 0 && at != failures_.end(); --left) {
+    Failure& first = at->second;
+    if (context_.clock.now() - first.when > limits::kRunIdle || is_crash(first)) {
+      at = failures_.erase(at);
+      continue;
+    }
+    if (may_suspect && first.again && !may_yet_prove_a_crash(first)) {
+      listener_.on_suspicion(*std::exchange(first.again, {}));
+      may_suspect = table_.has_time();
+    }
+    ++at;
+  }
+  next_failure_ = at == failures_.end() ? decltype(next_failure_)() : at->first;
 }
 
 // A mesh that is short of CPU has hundreds, so they are looked at only when one may be over.

@@ -106,6 +106,7 @@ class Investigation final : public count::DamageListener {
   };
 
   Case& case_of(const Route& route);
+  void review_failures();
   void forget_cases();
   void react(const Route& route, Case& known, std::optional<size_t> hop, std::string_view why);
   std::vector<std::pair<routing::Tree, routing::Avoid>> ways_before(const Inherited& accusation) const;
@@ -125,6 +126,7 @@ class Investigation final : public count::DamageListener {
   Instant cases_last_until_{};  // at least
   // When a link of a transit router first failed under the packets for an egress: by egress and router.
   std::map<std::pair<RouterId, RouterId>, Failure> failures_;
+  std::pair<RouterId, RouterId> next_failure_{};  // to be reviewed
   std::map<Route, Instant> surplus_asked_;
   std::deque<Inherited> inherited_;       // they take turns
   std::optional<Epoch> first_own_epoch_;  // that an accusation can name, if it was drawn after this router caught up

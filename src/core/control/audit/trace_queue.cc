@@ -30,6 +30,7 @@ void TraceQueue::add(const Route& route, const count::Damage& damage) {
 }
 
 void TraceQueue::poll() {
+  budget_.spend(-tracer_.take_refund(pb::MISSING));
   serve();
   const Instant now = context_.clock.now();
   if (now < next_sweep_) return;

@@ -249,6 +249,7 @@ void Tracer::poll() {
 
 void Tracer::conclude(const Open& open) {
   const auto contradictions = contradictions_in(open.statements);
+  if (open.hop == 0 && !contradictions.empty()) refund(open);
   for (const auto& statements : contradictions) accuse(statements, open.follows_up);
   if (open.hop == 0) return tell_asker(open, contradictions);
   pb::Control message;
@@ -258,6 +259,13 @@ void Tracer::conclude(const Open& open) {
     *testimony.add_statements() = statement.envelope;
   }
   context_.links.send(open.trail[open.hop - 1], message, {open.trail.front()});
+}
+
+// Short traces come quickly enough at their price.
+void Tracer::refund(const Open& open) {
+  const double worth = limits::traces_worth(open.trail.size());
+  if (worth > 1 && !context_.ledger.excluded().bars(open.trail) && !context_.ledger.has_gathered_on(open.trail))
+    refunds_[open.statements.front().says.question() == pb::SURPLUS] += worth;
 }
 
 void Tracer::accuse(std::span<const Statement> statements, bool follows_up) {

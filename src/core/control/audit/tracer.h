@@ -33,6 +33,10 @@ class Tracer {
   void ask(pb::Question question, Bytes subject, bool is_lone = false);
   // Until then no question is asked about a packet that is missing there.
   Instant next_question(RouterId egress, bool is_lone) const;
+  // For the caller's budget: the worth of its long traces that have since found a new contradiction. At their full
+  // price a liar far away would be named only after its accusations had been flooded one by one. Each costs the liar a
+  // link.
+  double take_refund(pb::Question question) { return std::exchange(refunds_[question == pb::SURPLUS], 0); }
 
   // Both return whether the asker's budget has paid for the work. The link must not pay as well: a correct neighbour
   // relays for any number of askers, and if its messages had to wait, it would seem not to answer.
@@ -90,6 +94,7 @@ class Tracer {
               std::optional<verdict::Statement> previous, const pb::Signed* opening);
   void pass_on(const Subject& subject, Open open, const pb::Signed* opening);
   void conclude(const Open& open);
+  void refund(const Open& open);
   void accuse(std::span<const verdict::Statement> statements, bool follows_up);
   void pace(const Open& open, bool has_contradiction);
   void tell_asker(const Open& open, std::span<const std::span<const verdict::Statement>> contradictions);
@@ -109,6 +114,7 @@ class Tracer {
   std::map<std::pair<RouterId, bool>, Pause> pauses_;
   std::map<RouterId, Instant> contradicted_;  // by the far end: when our last trace came back with a contradiction
   std::map<RouterId, Instant> denials_;       // by neighbour: the last route header whose time it denied
+  std::array<double, 2> refunds_{};           // for missing packets, and for surplus ones
 };
 
 }  // namespace tallymesh::audit

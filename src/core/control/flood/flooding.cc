@@ -15,9 +15,9 @@ bool may_have_a_rival(const Topology& topology, RouterId router) {
   });
 }
 
-bool says_more_than_links(const pb::Advertisement& says) {
-  return says.drained() || !says.drained_links().empty() || says.cannot_deliver() || says.muster() != 0 ||
-         !says.measured().empty() || !says.reduced().empty();
+bool says_more_than_links(const pb::Advertisement& says, bool was_drained) {
+  return (says.drained() && !was_drained) || !says.drained_links().empty() || says.cannot_deliver() ||
+         says.muster() != 0 || !says.measured().empty() || !says.reduced().empty();
 }
 
 bool has_lost_a_link(std::span<const Edge> now, std::span<const Edge> before) {
@@ -145,6 +145,9 @@ std::optional<Reject> Flooding::accept(RouterId from, std::shared_ptr<const wire
   }
   const std::vector<Edge> before = topology_.node(router).edges;
   const bool is_recertified = topology_.certificate(router) && topology_.node(router).certificate != certificate;
+  const bool was_drained = topology_.node(router).drained;
+  // Then its neighbours have told of its links, and will say that they are back only after this.
+  const bool has_restarted = topology_.certificate(router) && topology_.node(router).boot != BootId{says->boot()};
   link::Neighbor* own = links_.find(router);
   const bool was_advertisable = own && may_advertise(*own);
   topology_.install(clock_.now(), std::move(certificate), *says, envelope);
@@ -159,8 +162,8 @@ std::optional<Reject> Flooding::accept(RouterId from, std::shared_ptr<const wire
   }
   note_conviction_poll(router, is_dead ? Call() : Call{says->muster(), says->muster_missing()});
   fresh_[router] = from;
-  if (is_recertified || says_more_than_links(*says) || has_lost_a_link(topology_.node(router).edges, before))
-    pressing_.insert(router);
+  const bool is_bad = says_more_than_links(*says, was_drained) || has_lost_a_link(topology_.node(router).edges, before);
+  if (is_recertified || (is_bad && !has_restarted)) pressing_.insert(router);
   if (take_storm_shares(router, before) || links_.overload().has(link::kBehind)) links_.on_news(topology_.size());
   // If a neighbour that it has just lost is dead, we would find out only by sending it the traffic that has moved.
   for (const Edge& edge : topology_.node(router).edges) {

@@ -26,6 +26,8 @@ class Flooding final : link::Offers::Owner {
   void set_edit(std::function<void(pb::Advertisement&)> edit) { edit_ = std::move(edit); }
   // Such a neighbour is sent no advertisement yet, or the certificates that it asks for would go ahead of verdicts.
   void set_is_held_back(std::function<bool(RouterId)> test) { is_held_back_ = std::move(test); }
+  // And such a one holds back from this router.
+  void set_is_kept_waiting(std::function<bool(RouterId)> test) { is_kept_waiting_ = std::move(test); }
   // Starts afresh with this neighbour, and adds our advertisements to the inventory for it.
   void open(RouterId neighbor, pb::Inventory& inventory);
   Rejection on_inventory(RouterId from, const pb::Inventory& inventory);
@@ -101,6 +103,7 @@ class Flooding final : link::Offers::Owner {
 
   link::Offers::Item item_of(RouterId author) const override;
   void on_requested(RouterId neighbor, RouterId author) override { owe(peers_[neighbor], author); }
+  bool keeps_waiting(RouterId neighbor) const override { return is_kept_waiting_(neighbor); }
   pb::Offers& offers_in(pb::Control& message) const override { return *message.mutable_advertisement_offers(); }
 
   std::optional<Reject> accept(RouterId from, std::shared_ptr<const wire::Certificate> certificate,
@@ -135,6 +138,7 @@ class Flooding final : link::Offers::Owner {
   std::shared_ptr<const wire::Roster> roster_;
   std::function<void(pb::Advertisement&)> edit_;
   std::function<bool(RouterId)> is_held_back_ = [](RouterId) { return false; };
+  std::function<bool(RouterId)> is_kept_waiting_ = [](RouterId) { return false; };
   std::map<RouterId, Peer> peers_;
   link::Offers offers_{clock_, counters_, links_, *this, 200ms};
   bool any_owed_ = false;

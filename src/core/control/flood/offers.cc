@@ -122,7 +122,7 @@ void Offers::take_turn(RouterId neighbor, Peer& peer, std::set<RouterId>& asked)
   const Neighbor& link = *links_.find(neighbor);
   if (!peer.groups.empty() && link.has_room()) compare_groups(neighbor, peer);
   if (link.has_room()) offer_groups(neighbor, peer);
-  std::vector<RouterId> wanted = link.has_room() ? choose_requests(peer, asked) : std::vector<RouterId>();
+  std::vector<RouterId> wanted = link.has_room() ? choose_requests(neighbor, peer, asked) : std::vector<RouterId>();
   while (link.has_room() && (!peer.ripe.empty() || !wanted.empty())) {
     pb::Control message;
     pb::Offers& out = owner_.offers_in(message);
@@ -137,7 +137,6 @@ void Offers::take_turn(RouterId neighbor, Peer& peer, std::set<RouterId>& asked)
     out.set_requests(std::string(as_text(requests)));
     if (!out.entries().empty() || !requests.empty()) links_.send(neighbor, message);
   }
-  peer.is_spelling &= !peer.ripe.empty();
   std::ranges::copy(std::exchange(peer.unripe, {}), std::back_inserter(peer.ripe));
 }
 
@@ -146,6 +145,7 @@ void Offers::put_offers(Peer& peer, pb::Offers& out) {
   for (size_t count = 0; count < limits::kOffersAtOnce && !peer.ripe.empty(); peer.ripe.pop_front()) {
     const RouterId author = peer.ripe.front();
     peer.queued.exchange(author, false);
+    peer.to_spell.exchange(author, false);
     if (!peer.to_offer.exchange(author, false)) continue;
     peer.may_request.exchange(author, true);
     const Item item = owner_.item_of(author);
@@ -160,14 +160,15 @@ void Offers::put_offers(Peer& peer, pb::Offers& out) {
 }
 
 // And forgets what has come, or has long been asked for. `asked` holds what this turn asks of other neighbours.
-std::vector<RouterId> Offers::choose_requests(Peer& peer, std::set<RouterId>& asked) const {
+std::vector<RouterId> Offers::choose_requests(RouterId neighbor, Peer& peer, std::set<RouterId>& asked) const {
   std::erase_if(peer.lacks, [this](const auto& lack) {
     return !is_lacking(lack.first, lack.second) || (lack.second.is_asked && lack.second.turns > kPatientTurns);
   });
+  const bool is_waiting = !peer.lacks.empty() && owner_.keeps_waiting(neighbor);
   std::vector<RouterId> wanted;
   for (auto& [author, lack] : peer.lacks) {
     lack.turns = std::min<uint8_t>(lack.turns, kPatientTurns) + 1;
-    if (lack.is_asked || (lack.turns <= kPatientTurns && owner_.item_of(author).is_pending)) continue;
+    if (is_waiting || lack.is_asked || (lack.turns <= kPatientTurns && owner_.item_of(author).is_pending)) continue;
     if (asked.insert(author).second || lack.turns > 1) wanted.push_back(author);
   }
   return wanted;

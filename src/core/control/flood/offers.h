@@ -28,6 +28,8 @@ class Offers {
     // The newest of that author's that this router holds.
     virtual Item item_of(RouterId author) const = 0;
     virtual void on_requested(RouterId neighbor, RouterId author) = 0;
+    // The neighbour sends nothing for now, at this router's wish. Asked meanwhile, all such would send all afterwards.
+    virtual bool keeps_waiting(RouterId /*neighbor*/) const { return false; }
     // Its own kind of message.
     virtual pb::Offers& offers_in(pb::Control& message) const = 0;
 
@@ -71,7 +73,7 @@ class Offers {
     RouterSet may_request;              // once for each offer
     std::map<RouterId, Lack> lacks;     // what it has offered, and this router did not have
     RouterSet grouped;                  // a digest has stood for their offers
-    bool is_spelling = false;           // some of those are in `ripe` again
+    RouterSet to_spell;                 // those of them that are queued again, as it differed
     std::map<uint16_t, Digest> groups;  // that it has offered since the last turn
   };
 
@@ -80,7 +82,7 @@ class Offers {
   bool is_lacking(RouterId author, const Lack& lack) const;
   void take_turn(RouterId neighbor, Peer& peer, std::set<RouterId>& asked);
   void put_offers(Peer& peer, pb::Offers& out);
-  std::vector<RouterId> choose_requests(Peer& peer, std::set<RouterId>& asked) const;
+  std::vector<RouterId> choose_requests(RouterId neighbor, Peer& peer, std::set<RouterId>& asked) const;
 
   const Digest& digest_of(uint16_t group);
   void offer_groups(RouterId neighbor, Peer& peer);

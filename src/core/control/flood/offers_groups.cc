@@ -8,6 +8,8 @@ namespace {
 
 constexpr size_t kGroupSize = 32;    // consecutive ids
 constexpr size_t kLeastGrouped = 4;  // offers: a digest takes the room of two, and may cost a turn
+// Offers in one turn: as many as liars can cause, so that their news alone costs no other that turn.
+constexpr size_t kMostUngrouped = limits::kHighestF;
 
 std::array<RouterId, kGroupSize> authors_in(uint16_t group) {
   std::array<RouterId, kGroupSize> authors{};
@@ -33,16 +35,19 @@ const Offers::Digest& Offers::digest_of(uint16_t group) {
 }
 
 void Offers::offer_groups(RouterId neighbor, Peer& peer) {
-  if (peer.ripe.size() <= limits::kOffersAtOnce || peer.is_spelling) return;
+  if (peer.ripe.size() <= kMostUngrouped) return;
+  const auto may_group = [&](RouterId author) { return peer.to_offer.has(author) && !peer.to_spell.has(author); };
   std::vector<uint8_t> waiting(number(kAnyRouter) / kGroupSize + 1);
-  for (const RouterId author : peer.ripe) waiting[number(author) / kGroupSize] += peer.to_offer.has(author);
+  for (const RouterId author : peer.ripe) waiting[number(author) / kGroupSize] += may_group(author);
   Buffer groups;
   for (uint16_t group = 0; group < limits::kOfferGroups; ++group) {
     if (waiting[group] < kLeastGrouped) continue;
     put(groups, group);
     put(groups, digest_of(group));
     for (const RouterId author : authors_in(group)) {
-      if (peer.to_offer.exchange(author, false)) peer.grouped.exchange(author, true);
+      if (!may_group(author)) continue;
+      peer.to_offer.exchange(author, false);
+      peer.grouped.exchange(author, true);
     }
   }
   pb::Control message;
@@ -79,7 +84,7 @@ bool Offers::on_groups(Peer& peer, const pb::Offers& offers) {
     if (!reader.ok() || !is_group(group)) return false;
     for (const RouterId author : authors_in(group)) {
       if (!peer.grouped.exchange(author, false)) continue;
-      peer.is_spelling = true;
+      peer.to_spell.exchange(author, true);
       peer.to_offer.exchange(author, true);
       if (!peer.queued.exchange(author, true)) peer.ripe.push_back(author);
     }

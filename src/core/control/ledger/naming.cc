@@ -17,7 +17,9 @@ bool holds(std::span<const RouterId> segment, RouterId router) { return std::ran
 
 using Routers = std::bitset<number(kAnyRouter) + 1>;
 
-// Branch and bound: one router of the shortest segment is faulty, so it tries each.
+// Branch and bound: one router of the segment with the fewest choices is faulty, so it tries each. A router that lies
+// in no other segment is no better a choice than any beside it. Most accusers are such, and to try them too would
+// multiply the work by their number for each culprit.
 class Search {
  public:
   enum Result { kFound, kNone, kGaveUp };
@@ -38,36 +40,52 @@ class Search {
  private:
   struct Untouched {
     std::span<const RouterId> routers;
-    ptrdiff_t suspects = 0;
+    size_t choices = 0;
   };
 
   Result run(std::vector<Untouched> segments, size_t most) {
     if (segments.empty()) return kFound;
     steps_taken += segments.size();
     if ((steps_ += segments.size()) > limits::kNamingSteps) return kGaveUp;
-    put_shortest_first(segments);
+    put_fewest_choices_first(segments);
     if (count_disjoint(segments) > most) return kNone;
-    Route tried;
-    for (const RouterId router : segments.front().routers) {
-      if (!is_suspect(router)) continue;
+    const Route choices = choices_in(segments.front());
+    for (const RouterId router : choices) {
       std::vector<Untouched> rest = segments;
       std::erase_if(rest, [&](const Untouched& one) { return holds(one.routers, router); });
       const Result result = run(std::move(rest), most - 1);
       if (result == kFound) faulty_.push_back(router);
       if (result != kNone) return result;
-      acquitted_.set(number(tried.emplace_back(router)));
+      acquitted_.set(number(router));
     }
-    for (const RouterId router : tried) acquitted_.reset(number(router));
+    for (const RouterId router : choices) acquitted_.reset(number(router));
     return kNone;
   }
 
   bool is_suspect(RouterId router) const { return !acquitted_[number(router)]; }
 
-  void put_shortest_first(std::vector<Untouched>& segments) const {
-    for (Untouched& one : segments)
-      one.suspects = std::ranges::count_if(one.routers, [this](RouterId router) { return is_suspect(router); });
-    if (!std::ranges::is_sorted(segments, {}, &Untouched::suspects))
-      std::ranges::stable_sort(segments, {}, &Untouched::suspects);
+  Route choices_in(const Untouched& segment) const {
+    Route choices;
+    for (const RouterId router : segment.routers) {
+      if (shared_[number(router)]) choices.push_back(router);
+    }
+    for (const RouterId router : segment.routers) {
+      if (choices.empty() && is_suspect(router)) choices.push_back(router);
+    }
+    return choices;
+  }
+
+  void put_fewest_choices_first(std::vector<Untouched>& segments) {
+    taken_.reset();
+    shared_.reset();
+    for (const Untouched& one : segments) {
+      for (const RouterId router : one.routers) {
+        if (is_suspect(router)) (taken_[number(router)] ? shared_ : taken_).set(number(router));
+      }
+    }
+    for (Untouched& one : segments) one.choices = choices_in(one).size();
+    if (!std::ranges::is_sorted(segments, {}, &Untouched::choices))
+      std::ranges::stable_sort(segments, {}, &Untouched::choices);
   }
 
   // Each of these needs a faulty router of its own.
@@ -83,6 +101,7 @@ class Search {
 
   Routers acquitted_;
   Routers taken_;
+  Routers shared_;  // the suspects that lie in several untouched segments
   Route faulty_;
   size_t steps_ = 0;
   Result result_{};

@@ -9,12 +9,16 @@ constexpr size_t kMostRails = 32;  // a site's further routers keep what the sho
 // A link may cost this share of the route's mean link more than the one that it replaces. So the whole costs at most
 // that share more, and a link that the operator has costed out stays unused.
 constexpr double kRailSlack = 0.25;
+constexpr uint32_t kGolden = 0x9e37'79b9;
 
 // As a fraction of 2^32. An ingress has two rails, half a site apart. With one, the largest ingresses would make hubs
 // of their own. With all, each would begin as many more segments.
 uint32_t rail_between(RouterId ingress, RouterId egress) {
-  constexpr uint32_t kGolden = 0x9e37'79b9;
   return number(ingress) * kGolden + (number(egress) * kGolden & 0x8000'0000);
+}
+
+size_t lot_of(const Route& route) {
+  return (uint32_t{number(route.front())} << 16 | number(route.back())) * kGolden >> 16;
 }
 
 }  // namespace
@@ -42,11 +46,19 @@ class Rails::Walk {
     const Place site = at + 1 < shortest_.size() ? rails_.place_of(shortest_[at]) : Place();
     if (site.rails == 0) return go_on_by(shortest_[at], 0);
     const size_t first = first_choice(site);
-    for (size_t turn = 0; turn < std::bit_ceil(site.rails); ++turn) {
-      const size_t rail = first ^ turn;
+    const size_t others = std::bit_ceil(site.rails) - 1;
+    const size_t scatter = is_lost(rails_.routers_[site.first + first]) ? lot_of(shortest_) : 0;
+    for (size_t turn = 0; turn <= others; ++turn) {
+      const size_t rail = turn == 0 ? first : first ^ (1 + (scatter + turn - 1) % others);
       if (rail < site.rails && go_on_by(rails_.routers_[site.first + rail], rail)) return true;
     }
     return false;
+  }
+
+  // Its routes are then scattered over the site. The rail beside it would carry twice its share for as long.
+  bool is_lost(RouterId router) const {
+    const Edge* link = topology_.edge(route_.back(), router);
+    return (link && !link->up) || avoid_.of(router) > avoid_.of(shortest_[route_.size()]);
   }
 
   bool go_on_by(RouterId router, size_t rail) {
@@ -92,28 +104,61 @@ class Rails::Walk {
 
 std::optional<Route> Rails::follow(const Topology& topology, const Route& shortest, const Avoid& avoid) {
   if (shortest.size() < 3) return std::nullopt;
-  if (std::exchange(certificates_seen_, topology.certificates_seen()) != topology.certificates_seen()) survey(topology);
+  survey(topology);
   const auto has_rails = [&](RouterId router) { return place_of(router).rails > 0; };
   if (std::none_of(shortest.begin() + 1, shortest.end() - 1, has_rails)) return std::nullopt;
   Route route = Walk(*this, topology, shortest, avoid).take();
   return avoid.of(route) <= avoid.of(shortest) ? route : shortest;  // the walk does not see segments
 }
 
+Rails::Returning Rails::returning(const Topology& topology, Instant now) {
+  Returning found;
+  if (topology.failures() == 0) return found;
+  survey(topology);
+  for (std::span<const RouterId> rest = routers_; !rest.empty(); rest = rest.subspan(place_of(rest[0]).rails)) {
+    const auto site = rest.first(place_of(rest[0]).rails);
+    const Instant end = end_of_return(topology, site, now);
+    if (end <= now) continue;
+    found.routers.insert(found.routers.end(), site.begin(), site.end());
+    found.until = std::min(found.until, end);
+  }
+  return found;
+}
+
+// No later than now if the site is whole, or dark. Links inside it say nothing: nobody was there to take them down.
+Instant Rails::end_of_return(const Topology& topology, std::span<const RouterId> site, Instant now) const {
+  Instant end = Instant::max();
+  bool is_whole = true;
+  for (const RouterId router : site) {
+    is_whole &= !topology.node(router).drained;
+    for (const Edge& link : topology.node(router).edges) {
+      if (sites_[number(link.to)] == sites_[number(router)]) continue;
+      is_whole &= link.up;
+      if (!link.up) continue;
+      const LinkTimes times = topology.times_of(router, link.to);
+      end = std::min(end, times.failed == Instant::never() ? now : times.changed + kLongestReturn);
+      if (end <= now) return now;
+    }
+  }
+  return is_whole || end == Instant::max() ? now : end;
+}
+
 // A transit router has a link to another site.
 void Rails::survey(const Topology& topology) {
+  if (std::exchange(certificates_seen_, topology.certificates_seen()) == topology.certificates_seen()) return;
   HashMap<std::string_view, uint16_t> numbers;
-  std::vector<uint16_t> sites(topology.size());  // 0 for none
-  for (size_t id = 0; id < sites.size(); ++id) {
+  sites_.assign(topology.size(), 0);
+  for (size_t id = 0; id < sites_.size(); ++id) {
     const wire::Certificate* certificate = topology.certificate(wire::router_id(id));
     if (certificate && !certificate->site.empty())
-      sites[id] = numbers.try_emplace(certificate->site, numbers.size() + 1).first->second;
+      sites_[id] = numbers.try_emplace(certificate->site, numbers.size() + 1).first->second;
   }
   std::vector<std::vector<RouterId>> by_site(numbers.size() + 1);
-  for (size_t id = 0; id < sites.size(); ++id) {
-    const auto leaves = [&](const Edge& link) { return sites[number(link.to)] != sites[id]; };
-    if (sites[id] != 0 && by_site[sites[id]].size() < kMostRails &&
+  for (size_t id = 0; id < sites_.size(); ++id) {
+    const auto leaves = [&](const Edge& link) { return sites_[number(link.to)] != sites_[id]; };
+    if (sites_[id] != 0 && by_site[sites_[id]].size() < kMostRails &&
         std::ranges::any_of(topology.node(wire::router_id(id)).edges, leaves))
-      by_site[sites[id]].push_back(wire::router_id(id));
+      by_site[sites_[id]].push_back(wire::router_id(id));
   }
   routers_.clear();
   places_.assign(topology.size(), {});

@@ -15,6 +15,16 @@ class Rails {
   // and hardly longer. Nothing if it passes no site that has several rails.
   std::optional<Route> follow(const Topology& topology, const Route& shortest, const Avoid& avoid);
 
+  // The links of a site that was dark come back over some seconds, and the first would take the routes of all rails.
+  // So routes keep off it until it is whole, but not for long. Liars cannot make a site look so: every link out of it
+  // must have failed.
+  struct Returning {
+    std::vector<RouterId> routers;   // the transit routers of such sites
+    Instant until = Instant::max();  // when the first of them has been waited for long enough
+  };
+  static constexpr Duration kLongestReturn = 5s;
+  Returning returning(const Topology& topology, Instant now);
+
  private:
   class Walk;
   struct Place {
@@ -24,10 +34,12 @@ class Rails {
   };
 
   void survey(const Topology& topology);
+  Instant end_of_return(const Topology& topology, std::span<const RouterId> site, Instant now) const;
   Place place_of(RouterId router) const { return number(router) < places_.size() ? places_[number(router)] : Place(); }
 
   std::vector<RouterId> routers_;  // by site, and then by id
   std::vector<Place> places_;      // by router
+  std::vector<uint16_t> sites_;    // by router. 0 for none
   std::optional<uint64_t> certificates_seen_;
 };
 

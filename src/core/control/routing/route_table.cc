@@ -53,6 +53,7 @@ void RouteTable::set_distrusted(std::set<RouterId> routers) {
 void RouteTable::poll() {
   if (later_links_seen_ < topology_.later_links().size()) refresh();  // the wait begins now, with traffic or without
   is_stale_ |= has_heeded_dark_ && routers_going_dark(topology_, clock_.now()) != going_dark_;
+  is_stale_ |= clock_.now() >= returning_until_;
   is_stale_ |= std::erase_if(new_until_, [&](const auto& link) { return link.second <= clock_.now(); }) > 0;
 }
 
@@ -107,6 +108,7 @@ void RouteTable::refresh() {
   add_drains(common_);
   if (!observe_only_) common_.add(excluded_);
   add_suspects();
+  add_returning_sites();
   find_implicated();
   going_dark_ = routers_going_dark(topology_, clock_.now());
   has_heeded_dark_ &= !has_changed;
@@ -134,6 +136,13 @@ const Tree& RouteTable::shortest_after_failure(RouterId egress) {
 void RouteTable::add_dark_sites(Avoid& avoid) {
   for (const RouterId router : going_dark()) avoid.add(router, kDoubted);
   has_heeded_dark_ |= !going_dark_.empty();
+}
+
+void RouteTable::add_returning_sites() {
+  if (spreads_flows(topology_)) return;
+  const Rails::Returning returning = rails_.returning(topology_, clock_.now());
+  for (const RouterId router : returning.routers) common_.add(router, kDoubted);
+  returning_until_ = returning.until;
 }
 
 // A router that harms all that it forwards loses one segment at a time, and its thinnest victims last. So a suspect

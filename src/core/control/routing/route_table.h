@@ -116,6 +116,7 @@ class RouteTable {
   void note_new_links();
   void add_drains(Avoid& avoid) const;
   void add_suspects();
+  void add_returning_sites();
   void find_implicated();
 
   RouterId self_;
@@ -152,6 +153,7 @@ class RouteTable {
   std::optional<Tree> round_dark_;
   mutable Guide guide_{self_};
   mutable Rails rails_;
+  Instant returning_until_ = Instant::max();
 
   bool is_hurried_ = true;  // a copy answers an operator, and leaves nothing for later
   uint64_t walked_ = 0;

@@ -30,6 +30,7 @@ class LedgerSync {
   Rejection on_record_list(RouterId from, const pb::Inventory& list);
   // With its backlog, while another sends its own. Then it is not slow by its own fault.
   bool keeps_a_neighbor_waiting() const;
+  bool keeps_waiting(RouterId neighbor) const { return peers_.contains(neighbor) && peers_.at(neighbor).owes_list; }
   // Its own backlog, until that neighbour asks for it.
   bool holds_back_from(RouterId neighbor) const;
   // Neighbours hear of it behind all the records that are here by now.

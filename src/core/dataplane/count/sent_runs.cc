@@ -16,6 +16,9 @@ using Fate = Outcome::Fate;
 // a router on the run's own route can spend its budget so, and that one could as well withhold the reports.
 constexpr int64_t kReadingsPerPacket = 4;
 constexpr size_t kRunsAhead = 6;  // that a poll fetches
+// The packets that one poll gives up, times the routers on their routes. All that a dark site has swallowed are overdue
+// together.
+constexpr size_t kWriteOffWork = 16'384;
 
 // A queue that drops is full. Only the notes that are borne out count, and a liar's adds no more than one queue's time.
 Duration queueing_in(std::span<const wire::Note> notes) {
@@ -345,6 +348,7 @@ std::vector<std::pair<Route, Sender>> SentRuns::poll() {
   const bool has_thin_probe = thin_probes_.due(now);
   std::vector<std::pair<Route, Sender>> probes;
   std::optional<size_t> thickest;
+  size_t work = 0;
   for (size_t index = 0; index < runs_.size(); ++index) {
     if (now < checks_[index] && !has_thin_probe) continue;
     if (has_thin_probe && index + kRunsAhead < runs_.size()) prefetch_memory(runs_[index + kRunsAhead]);
@@ -356,7 +360,13 @@ std::vector<std::pair<Route, Sender>> SentRuns::poll() {
       write_off_pending(run);
     if (run.probe) {
       const Duration patience = limits::kLifetime + limits::kReportSlack + run.queueing + run.extra;
-      if (now >= run.probe->sent + patience) give_up(run, run.probe->sequence);
+      if (now < run.probe->sent + patience) continue;
+      if (work >= kWriteOffWork) {
+        checks_[index] = now;
+        continue;
+      }
+      work += run.pending.size() * run.route.size();
+      give_up(run, run.probe->sequence);
     } else if (now - run.last_sent > limits::kRunIdle) {
       close(index--);
     } else if (const auto overdue = overdue_in(run)) {

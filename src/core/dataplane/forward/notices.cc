@@ -7,6 +7,7 @@ namespace {
 
 constexpr Duration kNoticeSpacing = 250ms;  // on one route: the packets that were under way have come by then
 constexpr size_t kMostToldRoutes = 4096;    // of one link. Further ones are told all the same, and not remembered
+constexpr size_t kRoutersAtOnce = 4096;     // on the routes of the notices that one poll heeds
 
 }  // namespace
 
@@ -63,8 +64,16 @@ void Notices::poll() {
   if (!arrived_.empty()) heed_arrived();
 }
 
+// Each takes a backup and repeats, and a dark site sends a large ingress a thousand at once. A quarter is always
+// heeded, so that none waits long.
 void Notices::heed_arrived() {
-  for (const wire::Notice& notice : std::exchange(arrived_, {})) on_arrival_(notice);
+  size_t routers = 0;
+  size_t count = 0;
+  for (; count < arrived_.size() && (routers < kRoutersAtOnce || count < arrived_.size() / 4); ++count)
+    routers += arrived_[count].route.size();
+  std::vector<wire::Notice> due =
+      std::exchange(arrived_, {arrived_.begin() + static_cast<ptrdiff_t>(count), arrived_.end()});
+  for (const wire::Notice& notice : std::span(due).first(count)) on_arrival_(notice);
   for (const auto& link : context_.links.all()) {
     if (link->session()) link->session()->flush();  // the repeats
   }
