@@ -155,6 +155,7 @@ Speed: [where-the-time-goes](runs/where-the-time-goes.md), [collapse](decisions/
 | [harrowgate-0.4.0.md](runs/harrowgate-0.4.0.md) | Harrowgate as 640 processes in turn with three earlier commits, its outages, and the kick | Measurements. Most targets are met in one run of three |
 | [harrowgate-with-cures.md](runs/harrowgate-with-cures.md) | Harrowgate as 640 processes after the work on speed, in turn with earlier commits | Measurements. The targets are missed |
 | [doing-less.md](decisions/doing-less.md) | A late router does less: the cures for the collapse, two more causes, and what each gains | Stands. Seals come back too late |
+| [the-kick.md](decisions/the-kick.md) | News of waiting summaries kept up the storm. Why the accused first cost copies | Stands. The last router still seals too late |
 | [where-the-time-goes.md](runs/where-the-time-goes.md) | Each phase of the main job at half, 90% and all of 640 routers, its limit, and why the edges are last | Measurements. The aims are missed |
 | [working-memory.md](decisions/working-memory.md) | Heap that is touched before the router starts, and mimalloc | Stands |
 | [threads.md](decisions/threads.md) | Several threads round one router, whole trains, the roofline, and a trial of bundles | Stands. Its targets are missed |

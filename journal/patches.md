@@ -84,6 +84,8 @@ Designs that were built and lost, or were not finished. Each lies beside the pag
 | [suspicion-three-rules.patch](decisions/suspicion-three-rules.patch) | 0380d5c7 |
 | [the-dip-storm.patch](decisions/the-dip-storm.patch) | aff12372 |
 | [the-dip-turns.patch](decisions/the-dip-turns.patch) | 6fc6c1ca |
+| [the-kick-accused-first.patch](decisions/the-kick-accused-first.patch) | e9093850 |
+| [the-kick.patch](decisions/the-kick.patch) | 0d33c3a5 |
 | [thin-links-by-lot.patch](decisions/thin-links-by-lot.patch) | b53f43c4 |
 | [thin-queues-variants.patch](decisions/thin-queues-variants.patch) | cf3b77ce |
 | [threads-bundles.patch](decisions/threads-bundles.patch) | a47abf1f |

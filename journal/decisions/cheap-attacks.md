@@ -82,5 +82,5 @@ The gate then failed `one-customer` and `long-flows`, each on its own seed, for 
 | and the others get back only the time that they were put off, not a whole second | 0.549 | 0.540 |
 | all at once | 0.438 | 0.441 |
 
-The victim's ingress sent 19.4 MB of copies, against 4.9. We guessed that the later dismissal of bystanders did that, and the second row refutes it. The cause was not found.
+The victim's ingress sent 19.4 MB of copies, against 4.9. We guessed that the later dismissal of bystanders did that, and the second row refutes it. [The cause](the-kick.md#the-accused-first) was found later.
 In those two runs the rule named the attacker after 0.96 and 0.76 s, against 0.68 and 0.97. At 640 processes it had named the pair about 0.4 s sooner, so it is worth tracing.

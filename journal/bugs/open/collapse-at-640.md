@@ -106,3 +106,5 @@ One run of `bench/crowded` at b78faa9c, on 32 quiet cores of family 26 and seed 
 No test has that case. The simulator shows its beginning: [352 routers with 0.012 cores each](../../decisions/flat-cost.md) log up to 211 link failures in their start, but do converge.
 
 **After long pauses** a mesh that is short of CPU can stay collapsed. [The causes are traced](../../decisions/collapse.md), and `bench/stalls.py` shows it. Routers [now do less amid stalls](../../decisions/doing-less.md), which ends it in a simulated cut unless that is starved even at rest. `tests/sim/stalls_test.cc` has the rules.
+
+At full size, [news of waiting summaries](../../decisions/the-kick.md) then kept up a storm. That is mended: nine routers in ten seal within 15 s, and the last after 29 to 42.
