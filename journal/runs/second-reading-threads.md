@@ -1,7 +1,7 @@
 # A second reading of the control thread, and of the changes that landed with it
 
 A second reader, who wrote none of it, read the product's changes from 0d33c3a5 to b65c9484, and a draft of several workers.
-Only the first find was shown by a run. All else comes from reading: no sanitizer, model or real router was run.
+The reader showed only the first find by a run. All else comes from reading: no sanitizer, model or real router was run.
 
 ## Found
 
@@ -17,7 +17,7 @@ No way was found to have a correct router accused, or to lose a verdict.
 | the same | Each hold is followed by a whole batch, so on a full router 128 summaries wait for 128 batches. The time to name an attacker there is not measured | Open |
 | the same | After a pause within a control turn, the ingress's timers run at the worker's new time while reports wait in the socket. It may trace packets that have arrived. Every statement stays true | Open |
 | [probes](../bugs/fixed/probes-name-a-hop-that-was-left.md) | Ports that move to a box that drops everything, and sends no ICMP, confirm their old path | No trace can tell that from a fault of the old hop. It is now said, in 990ef512 |
-| several workers, in the draft | **A deadlock.** The control plane is late, and one worker's lease runs out. Another fills its ring to that one, and stops with some lease left. It then counts as stalled, so the first is never renewed | A worker that waits for a ring must use up its lease. The draft is not in the product |
+| several workers, in the draft | **A deadlock.** The control plane is late, and one worker's lease runs out. Another fills its ring to that one, and stops with some lease left. It then counts as stalled, so the first is never renewed | Its author then showed it with a test, and mended it. The draft is not in the product |
 
 ## Read, and found sound
 
