@@ -13,7 +13,8 @@ namespace {
 constexpr uint64_t kDeepQueue = 32 << 10;  // dozens of frames: in a shorter one, chance decides who loses
 constexpr uint64_t kRecentBytes = 8 * kDeepQueue;
 constexpr uint32_t kRecentOffers = 24'000;  // bytes: a second or two of a thin link
-constexpr double kModestWeight = 8;         // for each share that waits: more than any victim can weigh
+constexpr uint64_t kModestBurst = limits::kLeastStanding;
+constexpr double kModestWeight = 8;  // for each share that waits: more than any victim can weigh
 
 bool is_expedited(const FairQueue::Waiting& waiting) { return waiting.origin.traffic_class == wire::Class::kExpedited; }
 
@@ -98,7 +99,10 @@ FairQueue::Waiting& FairQueue::add(Instant /*now*/, const Origin& origin, Bytes 
 }
 
 void FairQueue::count_offer(const Origin& origin, size_t load) {
-  auto& offered = shares_.at(key_of(origin))->offered;
+  Share& share = *shares_.at(key_of(origin));
+  share.excess = std::min(excess_of(share) + load, 2 * kModestBurst);
+  share.offered_at = served_ever_;
+  auto& offered = share.offered;
   offered[kind_of(origin)] += static_cast<uint32_t>(load);
   if (offered[kOthers] + offered[kClaimed] + offered[kRescued] < kRecentOffers) return;
   for (uint32_t& bytes : offered) bytes /= 2;
@@ -198,11 +202,17 @@ bool FairQueue::is_short(const Share& claimant) const {
          is_below(served_[kRescued] + served_[kClaimed], limits::kAllClaimants, served_[kOthers]);
 }
 
-// It asks for no more than an equal part of the link, and there are claims that would take from that.
+// It asks for no more than an equal part of the link, and there are claims that would take from that. A thin link
+// remembers half a minute, for which every newcomer would go first. So there it must be modest at present too.
 bool FairQueue::is_modest(const Share& share) const {
   const uint64_t victims = served_[kClaimed] + served_[kRescued];
-  return victims > 0 && share.asked > 0 &&
-         faded(share, share.asked) * std::ranges::max(askers_) <= victims + served_[kOthers];
+  return victims > 0 && share.asked > 0 && excess_of(share) <= kModestBurst &&
+         faded(share, share.asked) * askers() <= victims + served_[kOthers];
+}
+
+uint64_t FairQueue::excess_of(const Share& share) const {
+  if (share.excess == 0) return 0;
+  return share.excess - std::min(share.excess, (served_ever_ - share.offered_at) / askers());
 }
 
 uint64_t FairQueue::faded(const Share& share, uint64_t bytes) const {
@@ -221,6 +231,7 @@ void FairQueue::fade(Share& share) {
 void FairQueue::count_served(Share& share, uint64_t load) {
   const Kind kind = share.lines[kRescued].load > 0 ? kRescued : share.lines[kClaimed].load > 0 ? kClaimed : kOthers;
   served_[kind] += load;
+  served_ever_ += load;
   if (kind == kClaimed) {
     fade(share);
     share.served_claimed += load;

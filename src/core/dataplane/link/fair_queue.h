@@ -85,6 +85,8 @@ class FairQueue {
     uint64_t asked = 0;           // all its bytes that have had to wait, halved likewise
     uint64_t halvings = 0;
     std::array<uint32_t, kKinds> offered{};  // bytes, of late: see count_offer()
+    uint64_t excess = 0;                     // of those, beyond an equal part of the link: a leaky bucket
+    uint64_t offered_at = 0;                 // served_ever_, at the last of them
 
     uint64_t turns_for(Kind kind, uint64_t cost) const;
     bool empty() const;
@@ -108,6 +110,8 @@ class FairQueue {
   bool are_the_rescued_short() const;
   bool is_short(const Share& claimant) const;
   bool is_modest(const Share& share) const;
+  uint64_t askers() const { return std::max({askers_[0], askers_[1], uint64_t{1}}); }
+  uint64_t excess_of(const Share& share) const;
   uint64_t faded(const Share& share, uint64_t bytes) const;
   void fade(Share& share);
   void count_served(Share& share, uint64_t load);
@@ -127,6 +131,7 @@ class FairQueue {
   std::array<uint64_t, kKinds> served_{};  // bytes, of late: see count_served()
   uint64_t halvings_ = 1;                  // of those
   std::array<uint64_t, 2> askers_{};       // ingresses that have had to wait: since the last halving, and before it
+  uint64_t served_ever_ = 0;
   uint64_t era_ = 0;
   bool is_wide_ = false;
 };
