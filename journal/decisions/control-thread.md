@@ -97,7 +97,7 @@ In 1211 queues drop 36% of all packets, so it looks like [a starving stream](../
 |---|---|
 | `tests/e2e` but for those that run alone, 14 at once on seven cores | 1,706 passed. One failed, in the lab, whose routers have one thread: it had failed before too, and 86e260a6 mends it |
 | 222 of those under ThreadSanitizer, with the two under load | all passed, with no report |
-| the C++ suite | one failed: `seed-16000599`, where a stream starves for 6 s on its own seed. On 200 others it fails twice, both with this work and without |
+| the C++ suite | one failed: `seed-16000599`, where a stream starves for 6 s on its own seed. On 200 others it fails twice, both with this work and without. [The cause is mended](equal-parts.md#newcomers-to-a-thin-link) |
 | the ten tests that run alone, and the counted work of `test_work.py` | all passed. The two tests with a slow router, which had each failed once on four shared cores, passed; those failures were never traced |
 | 27 tests of real routers and nine random scenarios apart, under AddressSanitizer with Clang | as without it, with no error. In four processes the search for leaks could not run, which was not traced |
 | 60 more random scenarios apart, from seed 2000 | none failed |

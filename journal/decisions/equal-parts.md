@@ -48,3 +48,18 @@ The manual has these passages in shorter form, or not at all. They are as they s
 - Victims also raise their ingress's share, to at most a third of the link. So an ingress that invents victims still leaves every other two thirds of its share.
 - Victims take nothing from an ingress that has lately asked for no more than an equal part of the link.
 - All ingresses' victims together weigh at most twice the other traffic. Victims of an attack are weighed likewise against all the rest, so victims of congestion cannot crowd them out.
+
+## Newcomers to a thin link
+
+With the worker's table, `seed-16000599` took another course and failed on its own seed; on 200 others it fails twice, as before. We first took that for [starving-streams](../bugs/open/starving-streams.md), and thought of listing it.
+A record of one queue showed a fault of this rule instead. When a link of 117 kbit/s was readmitted, six more ingresses came at once. Demand is remembered for 256 KiB, which is 18 s of that link, so all six counted as modest, and went first.
+Some of them took three times an equal part and lost nothing, while the four that had been there lost 90 to 100% for 6 s.
+
+On a thin link an ingress is now modest only while it is also within 3,000 bytes of an equal part, by a leaky bucket that drains as the link serves. Wider links forget soon enough, and are unchanged.
+
+| | before | after |
+|---|---|---|
+| the stream's packets in those 6 s, of 120 | 7 | 31 |
+| `queue_newcomers_test.cc`: frames of the two old ingresses in 3 s, where 56 are an equal part | 6 and 2 | at least 37 each |
+
+We did not raise a newcomer's remembered demand to an equal part. That part shrinks as others arrive, and a small ingress would then pay for long.
