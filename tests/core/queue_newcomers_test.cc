@@ -18,7 +18,8 @@ std::array<int, 8> passed_after_newcomers(int per_second) {
   std::array<int, 8> passed{};
   Instant now{1h};
   for (int tick = 0; tick < kArrival + 5 * kTicksInASecond; ++tick, now += 10ms) {
-    for (uint16_t router = 0; router < (tick < kArrival ? 2 : 8); ++router) {
+    const uint16_t routers = tick < kArrival ? 2 : 8;
+    for (uint16_t router = 0; router < routers; ++router) {
       const int rate = router < 2 ? 100 : per_second;
       if ((tick + router + 1) * rate / kTicksInASecond == (tick + router) * rate / kTicksInASecond) continue;
       Buffer frame(kFrame, 1);
