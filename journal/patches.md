@@ -59,6 +59,7 @@ Designs that were built and lost, or were not finished. Each lies beside the pag
 | [fixed-work-no-timer.patch](decisions/fixed-work-no-timer.patch) | 8563ed22 |
 | [forward-secrecy.patch](decisions/forward-secrecy.patch) | 9e950c42 |
 | [forwarding-table-next-link.patch](decisions/forwarding-table-next-link.patch) | 159e557f |
+| [fragile-limits-two-intervals.patch](decisions/fragile-limits-two-intervals.patch) | 3bd4ff5f |
 | [harrowgate-slices.patch](decisions/harrowgate-slices.patch) | 956c2a12 |
 | [harrowgate-weights.patch](decisions/harrowgate-weights.patch) | 0c2c99b9 |
 | [hashes-timing.patch](decisions/hashes-timing.patch) | 55976d29 |

@@ -62,3 +62,21 @@ The former has 5 and 6 on two other draws of that seed. On each scenario's own s
 
 So the first is not cured, and the second may be worse, though it is within its record of 30%. That is not traced.
 Of 1,000 random scenarios from seed 7320000, 11 fail at dcf500b4 and 10 at b9e774cb. Eight are the same. None of the 10 blames a correct router or splits an epoch.
+
+## Wider detours round a drain
+
+At 3bd4ff5f `rolling-upgrade` failed the gate on seed 101, with 10 routers congested. The worker's table, or a change beside it, had only redrawn the run: 0d33c3a5 misses the limit as often on other seeds.
+But that is more often than at b9e774cb, and `fr` now declares on every seed. We suppose the larger buckets of [one set of rules](one-set-of-rules.md), and did not bisect it.
+A print of each objection showed no fault of the judge. Most of those segments had really lost over 1.7% of half a minute, and the rest had spent their burst.
+
+| | congested, mean of seeds 101 to 110 | over 8 | mean of 101 to 120 | over 8 |
+|---|---|---|---|---|
+| 0d33c3a5 | 7.8 | 3 | 8.0 | 6 |
+| 3bd4ff5f | 7.5 | 3 | | |
+| [a burst that begins in a drain may lie across two intervals](fragile-limits-two-intervals.patch) | 6.9 | 2 | | |
+| traffic that a drain moves takes a wider detour | 6.7 | 1 | 7.1 | 3 |
+
+The first spares only `be`, and widens an attacker's allowance in time, so it is not kept. The second is kept, as it loses fewer packets: while `nl` is drained, traffic passes `ch` in place of the link of 1.15 Mbit/s between `fr` and `lu`.
+`ch` then often declares, but those two and `de` seldom do. It costs one more search of the map for each spell of drains, and one for each egress whose detour is narrower. A mesh with no known capacity pays nothing.
+
+**It is a gain and no cure.** The gate's three seeds hold, which is still partly luck: seeds 103, 112 and 114 do not. What is left comes from `hu`'s restart, which has no drain, and from traffic that leaves `congested` routers by long ways over thin links.

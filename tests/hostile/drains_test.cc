@@ -45,6 +45,24 @@ TEST(ARouterThatIsDrainedFirst, GetsNoVerdictThoughEachRestartIsOverBetweenTwoTi
   EXPECT_THAT(play(scenario).verdicts(), testing::IsEmpty());
 }
 
+// By x, by y or by w. The stream is twice what y's links carry.
+scenario::Scenario drained_beside_a_thin_way(int cost_of_the_wide_one) {
+  Sketch map;
+  map.line({"a", "x", "z"}, "cost: 10, delay_ms: 5, capacity_mbps: 10");
+  map.line({"a", "y", "z"}, "cost: 20, delay_ms: 5, capacity_mbps: 1");
+  map.line({"a", "w", "z"}, fmt::format("cost: {}, delay_ms: 5, capacity_mbps: 10", cost_of_the_wide_one));
+  return map.scenario(1, R"(
+duration_s: 30
+protocol: {k: 1, max_compromised: 1}
+traffic: {pps_per_router: 0, streams: [{name: acme, from: a, to: z, pps: 250, size: 1000}]}
+events: [{at_s: 10, drain: [x], for_s: 8}, {at_s: 13, crash: [x], for_s: 2}])");
+}
+
+TEST(ADrain, MovesTrafficOntoAWideWayIfThatCostsAtMostTwiceAsMuch) {
+  EXPECT_EQ(play(drained_beside_a_thin_way(40)).loss_since(0), 0);
+  EXPECT_GT(play(drained_beside_a_thin_way(41)).loss_since(0), 0);
+}
+
 TEST(ADrainAtTheLastMoment, ExcusesNoFailure) {
   EXPECT_THAT(play(past_x(true, 60, three_restarts(0.25))).verdicts(), testing::Contains("unstable:b:x"));
 }

@@ -1,5 +1,7 @@
 #include "control/routing/route_table.h"
 
+#include <cmath>
+
 #include "base/limits.h"
 #include "control/routing/dark_sites.h"
 #include "control/routing/partitions.h"
@@ -13,6 +15,7 @@ constexpr Duration kRefreshSpacingPerRouter = 30us;  // about forty times what i
 constexpr Duration kWidestRefreshSpacing = 500ms;    // half of the longest dead time
 constexpr Duration kLongestNew = 5min;               // a link is avoided, however slow the others say that they are
 constexpr uint64_t kWorkAtOnce = 5120;               // routers passed in one period: 1 to 3 ms
+constexpr double kWider = 2;  // a detour that has so many times the capacity may cost so many times as much
 
 }  // namespace
 
@@ -113,12 +116,39 @@ void RouteTable::refresh() {
   going_dark_ = routers_going_dark(topology_, clock_.now());
   has_heeded_dark_ &= !has_changed;
   round_dark_.reset();
+  if (topology_.drains().empty()) undrained_.reset();
 }
 
 const Tree& RouteTable::shortest() {
   refresh();
   if (std::exchange(tree_revision_, revision_) != revision_) tree_ = tree(common_);
   return tree_;
+}
+
+// Every ingress would take the same shortest detour at the same moment, and overflow it before any had lost a packet
+// to move for. The usual routes are searched once and kept, as a drained router's links soon go down.
+std::optional<Route> RouteTable::wider_detour(RouterId egress) {
+  if (topology_.drains().empty()) return std::nullopt;
+  const Route detour = shortest().route_to(egress);
+  const double width = narrowest(topology_, detour);
+  if (std::isinf(width)) return std::nullopt;
+  if (!undrained_) {
+    Avoid verdicts;
+    if (!observe_only_) verdicts.add(excluded_);
+    undrained_ = tree(verdicts);
+  }
+  const Route usual = undrained_->route_to(egress);
+  if (drains_on(usual) == 0) return std::nullopt;
+  const double wanted = std::min(narrowest(topology_, usual), kWider * width);
+  if (width >= wanted) return std::nullopt;
+  Avoid avoid = common_;
+  avoid.set_surcharge(
+      [&](RouterId, const Edge& edge) { return edge.capacity_bps > 0 && edge.capacity_bps < wanted ? kPercent : 0; });
+  Route wide = search(self_, egress, avoid);
+  const bool is_better = !wide.empty() && narrowest(topology_, wide) >= wanted &&
+                         common_.of(wide) <= common_.of(detour) &&
+                         cost_of(topology_, wide) <= kWider * cost_of(topology_, detour);
+  return is_better ? std::optional(std::move(wide)) : std::nullopt;
 }
 
 const Tree& RouteTable::shortest_after_failure(RouterId egress) {

@@ -74,6 +74,8 @@ class RouteTable {
   const Tree& shortest();
   // For traffic whose route has failed: the same, unless its way there passes a site that is going dark.
   const Tree& shortest_after_failure(RouterId egress);
+  // For traffic that a drain has moved onto a narrower route than it had: a wider one, if there is one nearby.
+  std::optional<Route> wider_detour(RouterId egress);
   // The routers of those sites: see dark_sites.h.
   const std::set<RouterId>& going_dark() { return refresh(), going_dark_; }
   void add_dark_sites(Avoid& avoid);
@@ -148,6 +150,7 @@ class RouteTable {
   Avoid common_;
   Tree tree_;
   uint64_t tree_revision_ = 0;
+  std::optional<Tree> undrained_;  // while there are drains
   std::set<RouterId> going_dark_;
   bool has_heeded_dark_ = false;  // since the last change, so that routes must hear when it ends
   std::optional<Tree> round_dark_;

@@ -36,6 +36,8 @@ std::vector<Route> Planner::primaries(RouterId egress, bool has_failed) {
       return {table_.on_rail(route, avoid).value_or(route)};
   }
   const routing::Topology& topology = table_.topology();
+  if (const auto wide = table_.wider_detour(egress); wide && (!has_failed || table_.going_dark().empty()))
+    return {table_.on_rail(*wide, table_.common()).value_or(*wide)};
   const routing::Tree& tree = has_failed ? table_.shortest_after_failure(egress) : table_.shortest();
   if (!routing::spreads_flows(topology)) {
     if (auto route = table_.on_rail(tree.route_to(egress), table_.common())) return {std::move(*route)};
