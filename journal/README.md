@@ -97,7 +97,7 @@ Speed: [where-the-time-goes](runs/where-the-time-goes.md), [collapse](decisions/
 | [one-set-of-rules.md](decisions/one-set-of-rules.md) | Steering has the same rules at every size | Stands |
 | [rails.md](decisions/rails.md) | Thirteen ways to spread a trunk, and 3,200 routers with the best | Stands |
 | [short-steps.md](decisions/short-steps.md) | What made steps long at 3,200 routers, and the hub as sites return | Stands |
-| [the-whole-storm.md](decisions/the-whole-storm.md) | 3,200 routers in the rig, uncut and judged: a map fetched 27 times, and a convict's rail | Stands |
+| [the-whole-storm.md](decisions/the-whole-storm.md) | 3,200 routers in the rig, uncut and judged: a map fetched 27 times, and a convict's rail | Stands. Each fresh seed misses the table |
 | [crowded-cores.md](decisions/crowded-cores.md) | 18 small changes, each timed by itself at 640 processes, and why a hop costs more after the attacks | Stands. The aim is missed |
 | [thin-links.md](decisions/thin-links.md) | Why `excuses` failed: shunning crowded thin links, or one attacker never struck | Both are mended |
 | [costs-0.4.0.md](runs/costs-0.4.0.md) | What the fixes of 0.4.0 cost Harrowgate as 640 processes | No promise breaks. By medians of three noisy pairs, a hop takes 2.5% more CPU, loss is 15.3% against 10.6%, and bypass 0.68 s against 0.50 |

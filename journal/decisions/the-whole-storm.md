@@ -50,14 +50,55 @@ Meshes of up to 1,000 routers, and routers without a site, never meet the rule. 
 
 ## Every run
 
-2,000 packets/s, on a busy host, without the compiler's profile. Steps are those of the ten largest ingresses and the ten busiest hubs. Control is of the routers that stay up, and in brackets of all.
+**The table does not hold:** each of three fresh seeds misses a row or more. So no machines were borrowed. Every promise held in every run.
 
-| | seed 2: before | seed 2: after | the aim |
-|---|---|---|---|
-| longest step: ingress; hub, ms | 14; 16 | 12; 17 | 20; 40 |
-| control in the storm, MB a router | **1.68** (1.71) | 1.19 (1.24) | 1.3 |
-| bypassed; excluded, s | 1.6; 3.0 | 1.4; 3.0 | 2; 5 |
-| a victim's outage, s | 1 | 1 | 1 |
-| delivered 3 s after the blackout, % | 96.3 | 96.3 | 94 |
-| the busiest router in any second, against the mean | **23.7** | 18.6 | 20 |
-| sound things excluded; routers that stop sealing | 0; 0 | 0; 0 | 0; 0 |
+2,000 packets/s, on a busy host. The changes were made on seed 2. The other seeds were drawn before that, and each ran once.
+Seed 29028 ran at b65c9484, and 79950 on that without a change to the backlogs of summaries. Seed 62222 ran at 3bd4ff5f, and it alone had the compiler's profile. Only those three have the data plane's boundary.
+Steps are those of the ten largest ingresses and the ten busiest hubs. Control is of the routers that stay up, and in brackets of all.
+
+| | seed 2: before | seed 2: after | 79950 | 29028 | 62222 | the aim |
+|---|---|---|---|---|---|---|
+| longest step: ingress; hub, ms | 14; 16 | 12; 17 | 12; 14 | 14; 17 | **22**; 24 | 20; 40 |
+| that of such an ingress which was dark, as it starts, ms | | | **80** | | **53** | 20 |
+| control in the storm, MB a router | **1.68** (1.71) | 1.19 (1.24) | 1.15 (1.19) | **1.40** (1.44) | **1.36** (1.39) | 1.3 |
+| bypassed; excluded, s | 1.6; 3.0 | 1.4; 3.0 | 1.8; 3.0 | **2.5**; 3.6 | **5.9**; 3.8 | 2; 5 |
+| named, s | 11 | 11 | 8.0 | 8.6 | 9.9 | |
+| a victim's outage, s | 1 | 1 | 1 | 1 | **2** | 1 |
+| delivered 3 s after the blackout, % | 96.3 | 96.3 | **93.7** | 95.4 | 97.1 | 94 |
+| of all packets, those for a dark router, % | 3.4 | 3.4 | 6.3 | 4.6 | 4.5 | |
+| the busiest router in any second of traffic, against the mean | **23.7** | 18.6 | 15.6 | 16.0 | 16.5 | 20 |
+| sound things excluded; routers that stop sealing | 0; 0 | 0; 0 | 0; 0 | 0; 0 | 0; 0 | 0; 0 |
+
+A second can deliver more than its share, when packets arrive that a long route held.
+
+## What still stands in the way
+
+- **Routes go from one dark site to the next.** On the last two seeds, four of the five attackers that harmed for over 2 s had a victim whose route crossed a dark router until 22.1 to 22.6 s. Each such victim tried three or four routes, and ended on one of 29 to 34 routers.
+  With turns of 20 ms, a report then takes about a second. That also fits the outage of 2 s, which was v14's. The fifth, s189-c3, took 2.02 s on a live route, and was not traced.
+- **The 5.9 s** is [harm before a failure](../bugs/open/harm-before-a-failure.md). s95-c6 harmed six packets that were bound for dark routers, and its victim left as traces went unanswered. The victim came back at 26.0 s, and left for good 1.4 s later.
+- **The blackout's advertisements vary twofold:** 147 kB on seed 2, 152 on 79950, 258 on 29028 and 278 on 62222. Seeds 2 and 29028 both have 272 neighbours of dark routers, so on the latter each advertised more often.
+  We suppose that idle links are found dead one by one. That is about the size of the miss in control.
+- **The 93.7%** is all that could arrive, as that seed's third largest ingress is dark.
+- **A starting router's long steps** come as it takes in the map and the ledger. They were not sampled.
+
+## Harrowgate
+
+One simulated run of each, on its own seed. Both miss the limit on control, 0.5%, which held [at 537a3897](short-forms.md#whole-runs). We did not look for the commit between.
+
+| | control, % | bypassed; excluded; named, s | lost, % | the worst stream's settled loss, % |
+|---|---|---|---|---|
+| at 0d33c3a5 | **0.515** | 0.10; 0.22; 0.62 | 6.5 | 0.01 |
+| with both pages' changes, before the boundary | **0.508** | 0.13; 0.20; 0.55 | 6.7 | 6.1 |
+
+The last column has no limit. One victim lost 12 and 6% in the last two spells of 5 s, and another lost more during its attack, while a third lost less. Any change redraws such a run, and we have not shown that this is all it is.
+
+## The real run, when the table holds
+
+The question is whether 3,200 real routers meet `continent`'s limits at 2,000 packets/s while a machine loses power. It takes 200 machines of 3 cores, one for each site: [the busiest used 1.9 cores](../runs/continent-hosts.md#the-runs), so 2 would be full.
+
+1. `tally lab bundle --mtu 60000 --datagram-bytes 32000 --batch-ms 20 --dead-time-ms 600`, with the 200 addresses, takes 12 s. The bundles differ only in `start`. So one, stripped to 71 MB, serves all machines by `tally lab host --index N`.
+2. Give host 0 a `--not-before` some 75 s ahead, and keep `--work` and `--out` apart.
+3. At second 21, cut the power of the busiest machine that is lit, has no end of a stream and cuts nobody off. Start it again 10 s later.
+4. Read the load from outside at about second 45. Fetch the records, give the machines back, and `tally lab merge`.
+
+One shared bundle was tried with two hosts on one machine, without the loss of power.

@@ -5,7 +5,7 @@
 
 **How it showed.** In [four runs on 200 virtual machines](../../runs/continent-hosts.md), at b5e901eb. It has not been run since.
 
-**Cause.** In [a simulator that charges real CPU time](../../decisions/measured-cpu.md), it was the large ingresses' [path searches](../../decisions/searches.md), and hubs that carried 60 times the mean. With [rails](../../decisions/rails.md) that simulator delivers all that can arrive.
+**Cause.** In [a simulator that charges real CPU time](../../decisions/measured-cpu.md), it was the large ingresses' [path searches](../../decisions/searches.md), and hubs that carried 60 times the mean. With [rails](../../decisions/rails.md) that simulator delivers all that can arrive. But [three fresh seeds miss other targets](../../decisions/the-whole-storm.md#every-run) there, so the real run has not been repeated.
 
 **Test.** None, and it was not reproduced: the run takes some 600 cores, and the simulator held on the same seeds.
 What routers that are short of CPU do in a small mesh is shown by the tests of [collapse-at-640](collapse-at-640.md).

@@ -7,7 +7,7 @@
 Two attackers begin meanwhile, at the first hop, and harm a few packets each. One is never excluded. The other's harm runs from 21.1 to 32.2 s, just after the sites return,
 and it is accused at 32.3 s, so `bypass_s` is 11. No promise breaks. That run's records were not kept. The same two attackers escaped in two earlier runs of that seed, which were read.
 
-Seed 1 of 640 routers [now shows it too](../../decisions/flat-cost.md#3200-routers-against-640).
+Seed 1 of 640 routers [now shows it too](../../decisions/flat-cost.md#3200-routers-against-640). With rails no attacker escaped on four seeds, but [one struck again when its victim came back](../../decisions/the-whole-storm.md#what-still-stands-in-the-way).
 
 **Cause.** An ingress learns which packet to trace from the egress's report. Here no packet arrives and no report comes, and the public failure explains them all.
 The new route leaves by another first hop. The segment's summaries show only a loss of two or three packets, which is normal.
