@@ -132,3 +132,9 @@ A second reader followed the eight rules, `came_up_before`, the lock and the key
 6. Each hold is followed by a whole batch, so on a full router 128 summaries make the control plane wait for 128 batches. The time to name an attacker at full rate was not measured with the thread.
 7. A stage's hooks serve both planes, so the lab's routers have one thread. No real attacker has met a router with two.
 8. After a pause in the middle of the control plane's turn, an ingress may time packets out and trace them while their reports wait in the socket. What it signs stays true.
+
+## Only on a spare core
+
+At first the thread ran wherever there were two cores. The last check found that three carriers on three cores then moved 10.1 to 11.9 Gbit/s, against 15.5 to 17.1 at 0d33c3a5.
+They spin for each other, and the control plane spins for its holds on one of their cores. So it now has a thread only where there are more cores than `threads`.
+To take a carrier away instead would have cost a third of that rate too.

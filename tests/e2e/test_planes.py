@@ -12,7 +12,7 @@ from test_threads import Transfer
 RING = {"a-m": 1, "m-z": 1, "a-n": 2, "n-z": 2}
 PTRACE_DETACH, PTRACE_SEIZE, PTRACE_INTERRUPT, WAIT_FOR_THREADS = 17, 0x4206, 0x4207, 0x40000000
 
-needs_two_cores = pytest.mark.skipif(len(os.sched_getaffinity(0)) < 2, reason="on one core a router has one thread")
+needs_a_spare_core = pytest.mark.skipif(len(os.sched_getaffinity(0)) <= 4, reason="four cores may all carry packets")
 
 
 def control_threads(router):
@@ -43,8 +43,9 @@ def verdicts(mesh):
 
 
 @needs_root
-@needs_two_cores
-@pytest.mark.parametrize("settings, threads", [({}, 1), ({"threads": 1, "min_threads": 1}, 0), ({"batch_ms": 5}, 0)])
+@needs_a_spare_core
+@pytest.mark.parametrize("settings, threads", [({}, 1), ({"threads": 1, "min_threads": 1}, 0), ({"batch_ms": 5}, 0),
+                                               ({"threads": len(os.sched_getaffinity(0))}, 0)])
 def test_control_has_a_thread_unless_the_router_is_to_share_its_core(tmp_path, settings, threads):
     with Mesh(tmp_path, {"a-z": 1}, **settings) as mesh:
         mesh.start()
@@ -52,7 +53,7 @@ def test_control_has_a_thread_unless_the_router_is_to_share_its_core(tmp_path, s
 
 
 @needs_root
-@needs_two_cores
+@needs_a_spare_core
 def test_a_router_whose_control_plane_hangs_has_failed_and_comes_back(tmp_path):
     with Mesh(tmp_path, RING) as mesh:
         a, m, z = mesh["a"], mesh["m"], mesh["z"]
@@ -69,7 +70,7 @@ def test_a_router_whose_control_plane_hangs_has_failed_and_comes_back(tmp_path):
 
 
 @needs_root
-@needs_two_cores
+@needs_a_spare_core
 def test_the_threads_bear_questions_reloads_and_a_failure_under_load(tmp_path):
     with Mesh(tmp_path, RING, dead_time_ms=2000) as mesh:  # a sanitizer slows it severalfold
         a, m, z = mesh["a"], mesh["m"], mesh["z"]

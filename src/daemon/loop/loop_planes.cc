@@ -11,9 +11,10 @@
 
 namespace tallymesh {
 
-// A router that batches shares its core, and a wrapper's hooks run one at a time.
+// A router that batches shares its core, and a wrapper's hooks run one at a time. The threads that carry packets spin
+// for each other, so one that has to share its core with the control plane holds them all up.
 bool Daemon::Loop::has_core_for_control(bool has_wrapper) const {
-  return !has_wrapper && config_.batch == 0us && config_.threads > 1 && usable_cores() > 1;
+  return !has_wrapper && config_.batch == 0us && config_.threads > 1 && usable_cores() > config_.threads;
 }
 
 void Daemon::Loop::run_apart() {
