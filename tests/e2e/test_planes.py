@@ -44,11 +44,24 @@ def verdicts(mesh):
 
 @needs_root
 @needs_a_spare_core
-@pytest.mark.parametrize("settings, threads", [({}, 1), ({"threads": 1, "min_threads": 1}, 0), ({"batch_ms": 5}, 0),
-                                               ({"threads": len(os.sched_getaffinity(0))}, 0)])
+@pytest.mark.parametrize("settings, threads", [({}, 1), ({"threads": 1, "min_threads": 1}, 0), ({"batch_ms": 5}, 0)])
 def test_control_has_a_thread_unless_the_router_is_to_share_its_core(tmp_path, settings, threads):
     with Mesh(tmp_path, {"a-z": 1}, **settings) as mesh:
         mesh.start()
+        assert len(control_threads(mesh["a"])) == threads
+
+
+@needs_root
+@needs_a_spare_core
+@pytest.mark.parametrize("cores, threads", [(4, 0), (5, 1)])
+def test_control_takes_no_core_from_the_threads_that_carry_packets(tmp_path, cores, threads):
+    all_cores = os.sched_getaffinity(0)
+    with Mesh(tmp_path, {"a-z": 1}) as mesh:
+        os.sched_setaffinity(0, sorted(all_cores)[-cores:])
+        try:
+            mesh.start()
+        finally:
+            os.sched_setaffinity(0, all_cores)
         assert len(control_threads(mesh["a"])) == threads
 
 
