@@ -26,10 +26,11 @@ TEST(AWorkerLock, LetsTheControlPlaneInBetweenTheBatchesOfATurnThatNeverEnds) {
   lock.run([&] {
     has_begun = true;
     has_begun.notify_all();
-    for (; holds < 100; lock.give_way()) {
+    while (holds < 100) {
       is_in_batch = true;
       std::this_thread::yield();
       is_in_batch = false;
+      lock.give_way();
     }
   });
 }
