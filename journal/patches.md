@@ -97,5 +97,6 @@ Designs that were built and lost, or were not finished. Each lies beside the pag
 | [vector-hashes-held-parcels.patch](decisions/vector-hashes-held-parcels.patch) | 2bbbe0d0 |
 | [whole-flows-variants.patch](decisions/whole-flows-variants.patch) | b1e4cc9a |
 | [wilful-harm.patch](replaced/wilful-harm.patch) | 900787cf |
+| [last-check-0.4.0-outside.patch](runs/last-check-0.4.0-outside.patch) | 2f5810f5 |
 | [where-the-time-goes-copies.patch](runs/where-the-time-goes-copies.patch) | e5d47a67 |
 | [where-the-time-goes-tail.patch](runs/where-the-time-goes-tail.patch) | c21f08f6 |
