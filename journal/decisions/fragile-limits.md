@@ -78,5 +78,6 @@ A print of each objection showed no fault of the judge. Most of those segments h
 
 The first spares only `be`, and widens an attacker's allowance in time, so it is not kept. The second is kept, as it loses fewer packets: while `nl` is drained, traffic passes `ch` in place of the link of 1.15 Mbit/s between `fr` and `lu`.
 `ch` then often declares, but those two and `de` seldom do. It costs one more search of the map for each spell of drains, and one for each egress whose detour is narrower. A mesh with no known capacity pays nothing.
+The usual routes are not searched again while any drain lasts. A second reader noted that routers and costs which come later then get no wider detour, or a needless one.
 
 **It is a gain and no cure.** The gate's three seeds hold, which is still partly luck: seeds 103, 112 and 114 do not. What is left comes from `hu`'s restart, which has no drain, and from traffic that leaves `congested` routers by long ways over thin links.
