@@ -91,7 +91,7 @@ Designs that were built and lost, or were not finished. Each lies beside the pag
 | [thin-queues-variants.patch](decisions/thin-queues-variants.patch) | cf3b77ce |
 | [threads-bundles.patch](decisions/threads-bundles.patch) | a47abf1f |
 | [trains-variants.patch](decisions/trains-variants.patch) | 853bf6d6 |
-| [unmerged-workers.patch](decisions/unmerged-workers.patch) | 248294f1 |
+| [unmerged-workers.patch](decisions/unmerged-workers.patch) | 643b46ff |
 | [vector-hashes-aegis.patch](decisions/vector-hashes-aegis.patch) | ad2f4c8d |
 | [vector-hashes-gcm.patch](decisions/vector-hashes-gcm.patch) | 439096a6 |
 | [vector-hashes-held-parcels.patch](decisions/vector-hashes-held-parcels.patch) | 2bbbe0d0 |
