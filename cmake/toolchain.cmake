@@ -26,6 +26,7 @@ if(TALLYMESH_SANITIZE)
   if(CMAKE_CXX_COMPILER_ID STREQUAL GNU)
     add_compile_options(-Wno-tsan) # It cannot see the fences in Asio, which also takes locks that it can.
     add_compile_options(-U__SANITIZE_THREAD__) # Or protobuf's headers lay out maps unlike its library.
+    add_compile_definitions(_GLIBCXX_TSAN=1) # What that macro tells libstdc++: a shared_ptr's shortcut looks like a race.
   endif()
 else()
   # Otherwise Abseil scatters its tables' entries on purpose. Our own checks stay: see base/invariant.h.

@@ -9,7 +9,7 @@ from labs import Lab, scenario_file, tally, wait_until
 from small_mesh import NAMES, SmallMesh, mesh  # noqa: F401
 
 Json = dict[str, Any]
-# The streams run a-b-c-d and f-d. Round b there is only a-e-d, which is thin, and g hangs off c alone.
+# The streams run a-b-c-d and f-d. Round b, a-e-d is thin, so a drain takes a-e-f-d. g hangs off c alone.
 LINKS = {"ab": (1, 4), "bc": (1, 4), "cd": (1, 4), "ae": (5, 4), "ed": (5, 1), "fd": (1, 4), "fe": (9, 4), "cg": (1, 4)}
 STREAMS = {"acme": ("a", "d", 120), "globex": ("f", "d", 30), "initech": ("d", "g", 30)}
 ACME_MBPS = 0.42
@@ -55,7 +55,7 @@ def losers(answer: Json) -> dict[str, tuple[str, list[str]]]:
 def test_each_links_load_is_within_ten_points_of_what_a_drain_then_does(lab: Lab) -> None:
     answer = whatif_until(["--lab", lab.folder, "--drain", "b"],
                           lambda one: len(then(one)) == 5 and one["moved_mbps"] == pytest.approx(ACME_MBPS, rel=0.1))
-    assert (answer["exit"], set(then(answer))) == (0, {"ae", "ed", "fd", "dc", "cg"})
+    assert (answer["exit"], set(then(answer))) == (0, {"ae", "ef", "fd", "dc", "cg"})
     assert not lab.status("b")["drained"]
     lab.do({"drain": ["b"]})
     wait_until(lambda: all(abs(100 * link["load"] - then(answer).get(name + link["name"], 0)) <= 10
