@@ -217,7 +217,7 @@ Speed: [where-the-time-goes](runs/where-the-time-goes.md), [collapse](decisions/
 | [the-boundary.md](decisions/the-boundary.md) | Taking the control plane out of the data plane's reach, and the rules that replace the one thread | Stands |
 | [the-workers-table.md](decisions/the-workers-table.md) | A worker forwards by a table, and asks the control plane nothing | Stands |
 | [control-thread.md](decisions/control-thread.md) | The control plane on its own thread: holds, the lease and planted bugs | Stands. A hold has no bound |
-| [several-workers.md](decisions/several-workers.md) | A thread, a socket and a log for each worker, rings between them, and what wide links need | A patch. Its speed is not measured |
+| [several-workers.md](decisions/several-workers.md) | A thread, a socket and a log for each worker, rings between them, and what wide links need | A patch |
 | [unmerged.md](decisions/unmerged.md) | Several workers: built, and not in the product | Patches |
 | [what-if.md](decisions/what-if.md) | Forecasts by the routers' own planner, and how far off they are | Stands. The aim of 10 points is missed |
 | [link-probes.md](decisions/link-probes.md) | `tally trace`, and probes that name a box between two routers | Stands |

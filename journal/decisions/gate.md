@@ -194,3 +194,16 @@ One run each, in a fresh clone with a cold cache, on 32 cores of family 26.
 **`quick` met its aim by doing less.** The tests on real routers take 490 s, mostly in waiting, so they now run only in the stage `python` and in the whole gate.
 
 In that root `scripts/demo` passed first. The gate failed one check: the linter guessed a fuzzer's options from the file with the closest name, and a new test had become that. The fuzzers now have their own.
+
+## The last runs for 0.4.0
+
+They ran in a Debian 12 root that debootstrap had just made, and that held only a clone. There `scripts/demo` took 203 s at 3bd4ff5f, and named its attacker.
+
+| commit | s | what failed |
+|---|---|---|
+| 3bd4ff5f, beside other load | 1,661 | Clang refused a loop in a new test, so AddressSanitizer's jobs did not run; with that mended, all their tests passed. And `rolling-upgrade`, [on seed 101](fragile-limits.md#wider-detours-round-a-drain) |
+| 643b46ff | stopped | Every test on real routers: our wrapper had given the root an empty `/run` |
+| 0a5d36f2, with the packages and compiler's cache of those |  | The two below |
+
+- `test_whatif.py` expected the shortest way round a drain, and the forecast rightly gave the wider one. The expected link has changed, and a second reader checked that.
+- ThreadSanitizer reported a race inside `shared_ptr`. That build undefines `__SANITIZE_THREAD__` for protobuf's sake, so libstdc++ kept a shortcut that it drops under that sanitizer. `_GLIBCXX_TSAN` is now defined.

@@ -1,6 +1,6 @@
 # Several workers
 
-**State:** built, and not in the product. It is [a patch](unmerged-workers.patch), with which `tallyd` runs up to 16 workers. **How far they scale is not measured.**
+**State:** built, and not in the product. It is [a patch](unmerged-workers.patch), with which `tallyd` runs up to 16 workers. Eight carry 28 to 34 Gbit/s over many links, about five times one.
 Wide links are not built. It continues [the control thread](control-thread.md).
 
 ## The problem
@@ -47,16 +47,28 @@ Each worker also has its own clock, counters, random streams, events and lease, 
 
 ## What it carries
 
-**The target is neither met nor missed: no run had the cores for it.** The patch brings `scripts/bench workers`, which needs 25 quiet ones. Eight sources each send to eight sinks, so seven packets in eight cross a ring. It also tries 32 links, uneven sinks and IMIX. Run that first.
+The patch brings `scripts/bench workers`, which needs 25 quiet cores. Eight sources each send to eight sinks, so seven packets in eight cross a ring.
+These are three rounds of 4 s on 32 quiet virtual cores of an AMD EPYC, without the compiler's profile. No run had a verdict or a failed link.
 
-All that was measured is from four cores of a busy Xeon (model 207), in single runs without the compiler's profile. Two sources send 1,400 bytes to two sinks, so half of the packets cross a ring.
+| load | one worker, Gbit/s | eight | times one; the target for the first row is 4.4 |
+|---|---|---|---|
+| even, 1,400 bytes | 6.7, 5.5, 6.7 | 34.2, 27.8, 31.1 | 5.1, 5.0, 4.7 |
+| 32 links | 3.2, 3.7, 3.8 | 32.4, 32.6, 32.1 | 10.1, 8.9, 8.5 |
+| uneven sinks | 5.3, 6.4, 5.5 | 21.0, 18.4, 20.5 | **4.0, 2.9, 3.7** |
+| IMIX | 4.1, 3.9, 3.6 | 19.9, 19.7, 19.0 | 4.8, 5.0, 5.3 |
+
+Two workers carry 9.1 to 12.3 Gbit/s of the even load, and four 20.2 to 23.0, where today's crew of four carries 9.0 to 11.8. A hold is under way for 12 to 17% of the time with eight.
+With eight plain pairs of sources and sinks, eight workers carry 38 to 43 Gbit/s on seven cores. With twice the window the even load gets only 24 to 33.
+One worker is slower on the even load than on three pairs, where it carries 8.2 to 8.7 Gbit/s, and the tree without the patch 6.9 to 8.4. Against that figure eight workers give only 3.3 to 3.9 times.
+
+Earlier figures are from four cores of a busy Xeon (model 207), in single runs without the compiler's profile. Two sources send 1,400 bytes to two sinks, so half of the packets cross a ring.
 
 | workers | thousand packets/s | the router's cores | µs a packet | limited by |
 |---|---|---|---|---|
 | 1 | 718 | 0.88 | 1.23 | the router, nearly |
 | 2 | 542; 491 | 0.85; 0.82 | 1.57; 1.67 | the ends, which had one core |
 
-The second row includes the control thread and the waking of idle workers. It proves nothing about eight.
+The second row includes the control thread and the waking of idle workers.
 
 On too few cores several workers are slower than one. With the router and all its ends on four cores, eight carried 5.3 to 5.5 Gbit/s where one carried 7.8 to 9.8, and a hold was under way for 82 to 93% of the time. A hold waits for every worker that is off its core.
 With cores for two workers, there were 418 holds a second, which took 1.8% of the time.

@@ -1,7 +1,7 @@
 # uncertified-link: a full link with no certified capacity makes correct routers `lossy`
 
 **State:** partly fixed; the rest was tried and failed.
-**Known issue:** A full link with no certified capacity still becomes `lossy` or `unstable` if its wire carries less than 1 Mbit/s: certify such links.
+**Known issue:** A full link with no certified capacity still becomes `lossy` or `unstable` if its wire carries less than 1 Mbit/s: certify such links. On a busy host [one of 10 Mbit/s did too](../../runs/last-check-0.4.0-promises.md), which is not traced.
 
 **How it showed.** Row 4 of `testbed/promises/promise-check`: eight TCP flows over wires of 10 Mbit/s gave 8 to 18 verdicts in each run, some on whole routers.
 
