@@ -58,8 +58,14 @@ def test_each_links_load_is_within_ten_points_of_what_a_drain_then_does(lab: Lab
     assert (answer["exit"], set(then(answer))) == (0, {"ae", "ef", "fd", "dc", "cg"})
     assert not lab.status("b")["drained"]
     lab.do({"drain": ["b"]})
-    wait_until(lambda: all(abs(100 * link["load"] - then(answer).get(name + link["name"], 0)) <= 10
-                           for name in "abcdefg" for link in lab.status(name)["neighbors"]))
+
+    def is_as_forecast() -> bool:
+        """The stream is a tenth of each link that it leaves or joins, so those must be within a quarter of that."""
+        loads = {name + link["name"]: 100 * link["load"] for name in "abcdefg" for link in lab.status(name)["neighbors"]}
+        return all(abs(load - then(answer).get(link, 0)) <= (2.5 if link in ("ab", "ef") else 10)
+                   for link, load in loads.items())
+
+    wait_until(is_as_forecast)
 
 
 def test_it_says_who_loses_and_why_and_ranks_the_routers(lab: Lab) -> None:
