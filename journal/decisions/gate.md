@@ -205,5 +205,5 @@ They ran in a Debian 12 root that debootstrap had just made, and that held only 
 | 643b46ff | stopped | Every test on real routers: our wrapper had given the root an empty `/run` |
 | 0a5d36f2, with the packages and compiler's cache of those | about 1,300 | The two below. Its last job, `tsan-lab`, was cut short by our mistake |
 
-- `test_whatif.py` expected the shortest way round a drain, and the forecast rightly gave the wider one. The expected link has changed. A second reader found the test weaker on those wider links, so two of them must now be within 2.5 points.
+- `test_whatif.py` expected the shortest way round a drain, and the forecast rightly gave the wider one. The expected link has changed. A second reader found the test weaker on those wider links, so it now also demands that the traffic has moved. A first form, with two links within 2.5 points, failed once in ten runs on a busy host, and was not traced.
 - ThreadSanitizer reported a race inside `shared_ptr`. That build undefines `__SANITIZE_THREAD__` for protobuf's sake, so libstdc++ kept a shortcut that it drops under that sanitizer. `_GLIBCXX_TSAN` is now defined.

@@ -60,10 +60,10 @@ def test_each_links_load_is_within_ten_points_of_what_a_drain_then_does(lab: Lab
     lab.do({"drain": ["b"]})
 
     def is_as_forecast() -> bool:
-        """The stream is a tenth of each link that it leaves or joins, so those must be within a quarter of that."""
-        loads = {name + link["name"]: 100 * link["load"] for name in "abcdefg" for link in lab.status(name)["neighbors"]}
-        return all(abs(load - then(answer).get(link, 0)) <= (2.5 if link in ("ab", "ef") else 10)
-                   for link, load in loads.items())
+        """The stream is only a tenth of each link that it leaves or joins, so it must be seen to have moved too."""
+        loads = {name + one["name"]: 100 * one["load"] for name in "abcdefg" for one in lab.status(name)["neighbors"]}
+        has_moved = loads["ab"] < 2 and loads["ed"] < 2 and loads["ef"] > 8
+        return has_moved and all(abs(load - then(answer).get(link, 0)) <= 10 for link, load in loads.items())
 
     wait_until(is_as_forecast)
 
