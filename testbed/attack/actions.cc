@@ -6,19 +6,17 @@
 namespace tallymesh::attack {
 namespace {
 
-// Trades two 16-bit words of the payload, or failing that moves 1 from one to the other. Either way their sum stays
-// the same, and with it every Internet checksum.
+// Moves 1 from one 16-bit word of the payload to another. Their sum stays the same, and with it every Internet
+// checksum. It always moves the same way, so that no later attacker undoes it.
 void rewrite_tail(std::span<uint8_t> payload) {
   if (payload.size() < 4) return;
   uint8_t* first = &payload[(payload.size() & ~size_t{1}) - 4];
   uint8_t* second = first + 2;
   const auto a = load<uint16_t>(first);
   const auto b = load<uint16_t>(second);
-  if (a != b) {
-    store(first, b), store(second, a);
-  } else {  // in ones' complement, 0 and 0xffff are the same number
-    store<uint16_t>(first, a == 0xffff ? 1 : a + 1), store<uint16_t>(second, b == 0 ? 0xfffe : b - 1);
-  }
+  // In ones' complement, 0 and 0xffff are the same number.
+  store<uint16_t>(first, a == 0xffff ? 1 : a + 1);
+  store<uint16_t>(second, b == 0 ? 0xfffe : b - 1);
 }
 
 Buffer with_rewritten_payload(const wire::Packet& packet) {

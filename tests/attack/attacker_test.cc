@@ -119,6 +119,23 @@ TEST_F(AnAttacker, RewritesPayloadsWithoutSpoilingTheirChecksums) {
   }
 }
 
+TEST_F(AnAttacker, NeverRestoresWhatAnotherHasRewritten) {
+  attacker_.begin(0, {.action = Action::kAlter, .rate = 1}, {});
+  for (const Buffer& payload : {Buffer{1, 2, 3, 4, 5, 6, 7}, Buffer(6, 0), Buffer(6, 255), Buffer{255, 254, 0, 1}}) {
+    Buffer frame = make_frame(0, wire::Sealed::kReal, {});
+    append(frame, payload);
+    const Buffer sent = frame;
+    for (size_t hop = 0; hop < 100; ++hop) {
+      EXPECT_CALL(router_, send_frame(kRoute[2], testing::_)).WillOnce([&](RouterId, Bytes rewritten) {
+        frame.assign(rewritten.begin(), rewritten.end());
+        return true;
+      });
+      attacker_.on_transit(router_, packet_in(Buffer(frame)));
+      ASSERT_NE(frame, sent) << "after " << hop + 1 << " attackers";
+    }
+  }
+}
+
 TEST_F(AnAttacker, HarmsCopiesAsItHarmsRealPackets) {
   attacker_.begin(0, {.action = Action::kDrop, .rate = 1}, {});
   EXPECT_FALSE(attacker_.on_transit(router_, packet_in(make_frame(0, wire::Sealed::kCopy))));
