@@ -1,7 +1,8 @@
 #include "daemon/kernel/last_resorts.h"
 
 #include <gtest/gtest.h>
-#include <linux/rtnetlink.h>
+
+#include "daemon/kernel/own_routes.h"
 
 namespace tallymesh {
 namespace {
@@ -10,49 +11,102 @@ class AFeedOfBlackHoles : public testing::Test {
  protected:
   static constexpr int kHoles = 200;
 
-  AFeedOfBlackHoles() { list(kHoles); }
-
   static wire::Prefix hole(int number) { return {{0x20, 1, 0xd, 0xb8, static_cast<uint8_t>(number)}, 40}; }
 
-  void see(RouteChange::Kind kind, int number) {
-    struct {
-      nlmsghdr header{.nlmsg_type = RTM_NEWROUTE};
-      rtmsg route{.rtm_protocol = RTPROT_BGP, .rtm_type = RTN_BLACKHOLE};
-    } message;
-    message.header.nlmsg_len = sizeof message;
-    RouteChange change{.kind = kind, .prefix = hole(number), .metric = 20};
-    change.hops.resize(1);
-    EXPECT_TRUE(finder.see(message.header, change));
+  static DumpGaps gap_after(int number) {
+    DumpGaps gaps;
+    gaps.add_between(RouteChange::kMainTable, hole(number), hole(number + 2));
+    return gaps;
   }
 
-  void list(int holes) {
-    finder.forget();
+  // Whether that is news.
+  bool see(RouteChange::Kind kind, int number) {
+    RouteChange change{.kind = kind, .prefix = hole(number), .metric = 20, .is_last_resort = true};
+    change.hops.resize(1);
+    return apply(change);
+  }
+
+  bool apply(const KernelChange& change) { return last_resorts.apply({&change, 1}); }
+
+  void begin_reading(int holes) {
+    apply(Resync{});
     for (int number = 0; number < holes; ++number) see(RouteChange::Kind::kListed, number);
   }
 
-  LastResortFinder finder;
+  void read(int holes, const DumpGaps& gaps = {}) {
+    begin_reading(holes);
+    apply(Listed{std::make_shared<DumpGaps>(gaps)});
+    for (size_t shard = 0; shard < KernelRoutes::kShards; ++shard) apply(Sweep{shard});
+  }
+
+  LastResorts::Kinds look_at(int number, const std::vector<PlainRoute>& own = {}) {
+    last_resorts.begin_look(own);
+    return last_resorts.of(hole(number));
+  }
+
+  KernelRoutes routes;
+  LastResorts last_resorts{routes};
 };
 
-TEST_F(AFeedOfBlackHoles, IsNotHandedOnWholeWhenOneComesOrGoes) {
-  LastResorts all = finder.take_news().value();
-  see(RouteChange::Kind::kAppend, kHoles);
-  see(RouteChange::Kind::kDelete, 0);
-  const LastResorts news = finder.take_news().value();
-  EXPECT_EQ(news.null_routed.size(), 2);
-  EXPECT_FALSE(news.has_any_of({hole(1)}));
-  all.add(news);
-  EXPECT_EQ(all.null_routed.size(), kHoles);
-  EXPECT_TRUE(all.null_routed.contains(hole(kHoles)));
-  EXPECT_FALSE(all.null_routed.contains(hole(0)));
+TEST_F(AFeedOfBlackHoles, IsNewsOnlyWhereTheLastLookHasAsked) {
+  read(kHoles);
+  EXPECT_TRUE(look_at(1).is_null_routed);
+  EXPECT_FALSE(see(RouteChange::Kind::kAppend, kHoles));
+  EXPECT_FALSE(see(RouteChange::Kind::kDelete, 0));
+  EXPECT_FALSE(see(RouteChange::Kind::kReplace, 1));
+  EXPECT_TRUE(see(RouteChange::Kind::kDelete, 1));
+  EXPECT_TRUE(look_at(kHoles).is_null_routed);
+  EXPECT_FALSE(look_at(0).is_null_routed);
 }
 
-TEST_F(AFeedOfBlackHoles, IsNewsAfterASecondReadingOnlyWhereItDiffers) {
-  LastResorts all = finder.take_news().value();
-  list(kHoles);
-  EXPECT_FALSE(finder.take_news());
-  list(1);
-  all.add(finder.take_news().value());
-  EXPECT_EQ(all.null_routed.size(), 1);
+TEST_F(AFeedOfBlackHoles, LosesOnlyWhatAFinishedReadingLacks) {
+  read(kHoles);
+  begin_reading(1);
+  EXPECT_TRUE(look_at(1).is_null_routed);
+  read(1);
+  EXPECT_TRUE(look_at(0).is_null_routed);
+  EXPECT_FALSE(look_at(1).is_null_routed);
+}
+
+TEST_F(AFeedOfBlackHoles, KeepsWhatLiesInAGapHoweverOftenItIsMissed) {
+  read(kHoles);
+  for (int reading = 0; reading < 40; ++reading) read(9, gap_after(8));
+  EXPECT_TRUE(look_at(9).is_null_routed);
+  EXPECT_FALSE(look_at(12).is_null_routed);
+}
+
+TEST_F(AFeedOfBlackHoles, IsNotKnownWhereEveryReadingHasHadAGap) {
+  const std::vector<PlainRoute> own{{hole(9), OwnRoutes::kMetric}, {hole(9), LastResorts::kRank}};
+  EXPECT_FALSE(look_at(20).are_known);
+  read(9, gap_after(8));
+  EXPECT_TRUE(look_at(20).are_known && routes.has_read_routes_to(hole(20).address));
+  EXPECT_FALSE(look_at(9).are_known || routes.has_read_routes_to(hole(9).address));
+  EXPECT_TRUE(look_at(9, own).is_ranked_lower);
+  read(9, gap_after(20));
+  EXPECT_TRUE(look_at(9).are_known && look_at(21).are_known && routes.has_read_routes_to(hole(9).address));
+  EXPECT_FALSE(look_at(9, own).is_ranked_lower);
+}
+
+// Every prefix of an address space of five bits.
+TEST(DumpGaps, HoldEveryRouteThatTheKernelListsBetweenTwoOthers) {
+  for (const char* space : {"2001:db8::/32", "10.0.0.0/8"}) {
+    std::vector all{wire::Prefix::parse(space).value()};
+    for (size_t at = 0; all.size() < 63; ++at) std::ranges::copy(halves_of(all[at]), std::back_inserter(all));
+    for (const wire::Prefix& last : all) {
+      for (const wire::Prefix& next : all) {
+        DumpGaps gaps;
+        gaps.add_between(7, last, next);
+        for (const wire::Prefix& route : all) {
+          const wire::Address end = last_address_in(route);
+          const bool may_be_skipped = wire::is_ipv4(end) ? route.address == last.address
+                                                         : last_address_in(last) <= end && end <= last_address_in(next);
+          if (!may_be_skipped) continue;
+          ASSERT_TRUE(gaps.may_hide(7, route) && gaps.may_hide_route_to(end) && gaps.may_open_by(route));
+          ASSERT_FALSE(gaps.may_hide(8, route));
+        }
+      }
+    }
+  }
 }
 
 }  // namespace

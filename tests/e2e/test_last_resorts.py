@@ -87,6 +87,19 @@ def test_a_last_resort_loses_until_the_last_of_its_metric_has_gone(
     eventually(lambda: "metric 2048" not in own_routes(a), "the second routes to go")
 
 
+@FAMILIES
+def test_a_backup_of_birds_loses_too_but_not_its_route_into_the_mesh(
+    pair: Mesh, prefix: str, address: str, gateway: str
+) -> None:
+    a, b = pair
+    pair.start()
+    a.host.run(f"ip route add {prefix} via {gateway} dev to-b metric 9999 proto bird")
+    eventually(lambda: "metric 2048" in own_routes(a) and "tally0" in way(a, address), "the mesh to win")
+    egress = b.address6 if ":" in prefix else b.address
+    a.host.run(f"ip route replace {prefix} via {egress} dev tally0 onlink metric 9999 proto bird")
+    eventually(lambda: f"via {egress} " in way(a, address), "BIRD's route to win")
+
+
 def test_a_restart_lets_no_packet_take_a_last_resort(pair: Mesh) -> None:
     a, b = pair
     a.host.run("ip route add 10.0.0.0/8 via 198.18.1.2 metric 9999")

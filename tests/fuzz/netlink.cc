@@ -16,7 +16,6 @@ constexpr std::array<uint16_t, 8> kTypes{RTM_NEWROUTE, RTM_DELROUTE, RTM_NEWNEXT
 
 void read_in_every_way(const nlmsghdr& message) {
   life_left(message);
-  place_in_ipv6_dump(message);
   ways_in(message);
   is_about_device_or_addresses(message, kDevice);
   is_rule_for_other_table(message);

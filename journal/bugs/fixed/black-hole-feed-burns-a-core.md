@@ -8,6 +8,6 @@
 
 **Fix.** Only what has come or gone is handed on. It brings a look forward only if it is about one of the router's own routes, or a route by which an aggregate was split. The same feed now takes 8% of a core, on a host that splits an aggregate too.
 
-**Test.** `AFeedOfBlackHoles.IsNotHandedOnWholeWhenOneComesOrGoes`. The tests in [test_last_resorts.py](../../../tests/e2e/test_last_resorts.py) hold what worked before.
+**Test.** `AFeedOfBlackHoles.IsNewsOnlyWhereTheLastLookHasAsked`, since [the list went](ipv6-churn-loses-a-last-resort.md). The tests in [test_last_resorts.py](../../../tests/e2e/test_last_resorts.py) hold what worked before.
 
 **Cost.** Each black hole is still kept in memory.

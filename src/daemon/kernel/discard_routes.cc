@@ -26,15 +26,15 @@ uint32_t discard_metric_for(const std::string& device) {
   return DiscardRoutes::kFirstMetric + offset;
 }
 
-PrefixSet discards_with(uint32_t metric) {
-  const std::vector<wire::Prefix> found = read_discard_routes(metric);
-  return {found.begin(), found.end()};
-}
-
 void add_or_tell_why_not(const PlainRoute& route, std::string& refusal) try {
   add_discard_route(route);
 } catch (const std::system_error& error) {
   if (error.code() != std::errc::operation_not_supported) refusal = error.what();  // or the kernel has no IPv6
+}
+
+void end_stand_in(const wire::Prefix& prefix, std::string& refusal) {
+  add_or_tell_why_not({prefix, LastResorts::kRank}, refusal);
+  if (refusal.empty()) remove_discard_route({prefix, DiscardRoutes::kStandIn});
 }
 
 // Aggregates stay whole. The host has no routes yet by which to split them, and their parts could beat its own subnets.
@@ -84,7 +84,10 @@ std::vector<std::filesystem::path> likely_state_folders(const std::filesystem::p
 }  // namespace
 
 DiscardRoutes::DiscardRoutes(const DaemonConfig& config) : metric_(discard_metric_for(config.tun)) {
-  if (config.learn_routes) inherited_ = read_discard_routes(metric_);
+  if (!config.learn_routes) return;
+  for (const PlainRoute& route : read_discard_routes()) {
+    if (route.metric == metric_) inherited_.push_back(route.prefix);
+  }
 }
 
 std::string DiscardRoutes::add(std::span<const wire::Prefix> prefixes) const {
@@ -95,22 +98,40 @@ std::string DiscardRoutes::add(std::span<const wire::Prefix> prefixes) const {
   return refusal;
 }
 
+// A new route goes behind its equals in IPv6, so it must replace the discard route. Another stands in meanwhile, in
+// case this process is killed.
+void DiscardRoutes::put_before(unsigned device, const PlainRoute& route) {
+  std::string refusal;  // keep_only() will tell
+  add_or_tell_why_not({route.prefix, kStandIn}, refusal);
+  add_route(device, route);
+  end_stand_in(route.prefix, refusal);
+}
+
 // The old ones go last, so that no packet finds neither. One that outranks is the router's whose other lies under it.
-std::string DiscardRoutes::keep_only(std::span<const wire::Prefix> prefixes, const LastResorts& last_resorts,
-                                     bool are_all) {
-  PrefixSet unwanted = discards_with(metric_);
-  const PrefixSet outranking = discards_with(LastResorts::kRank);
+std::string DiscardRoutes::keep_only(std::span<const wire::Prefix> prefixes, LastResorts& last_resorts) {
+  const PrefixSet wanted(prefixes.begin(), prefixes.end());
+  absl::flat_hash_map<uint32_t, PrefixSet> found;  // by metric
+  for (const PlainRoute& route : read_discard_routes()) found[route.metric].insert(route.prefix);
+  PrefixSet unwanted = std::move(found[metric_]);
+  PrefixSet outranking = std::move(found[LastResorts::kRank]);
+  for (const wire::Prefix& prefix : found[kStandIn]) {
+    if (!wanted.contains(prefix) && !unwanted.contains(prefix)) continue;
+    std::string refusal;
+    end_stand_in(prefix, refusal);
+    outranking.insert(prefix);
+  }
   std::string refusal;
-  for (const wire::Prefix& prefix : PrefixSet(prefixes.begin(), prefixes.end())) {
+  for (const wire::Prefix& prefix : wanted) {
     if (unwanted.erase(prefix) == 0) add_or_tell_why_not({prefix, metric_}, refusal);
-    const bool must_outrank = last_resorts.ranked_lower.contains(prefix);
-    if (must_outrank && !outranking.contains(prefix)) add_or_tell_why_not({prefix, LastResorts::kRank}, refusal);
-    if (!must_outrank && are_all && outranking.contains(prefix)) remove_discard_route({prefix, LastResorts::kRank});
+    const LastResorts::Kinds kinds = last_resorts.of(prefix);
+    if (kinds.is_ranked_lower && !outranking.contains(prefix))
+      add_or_tell_why_not({prefix, LastResorts::kRank}, refusal);
+    if (!kinds.is_ranked_lower && kinds.are_known && outranking.contains(prefix))
+      remove_discard_route({prefix, LastResorts::kRank});
   }
   for (const wire::Prefix& prefix : inherited_) unwanted.erase(prefix);
   for (const wire::Prefix& prefix : unwanted) {
-    if (outranking.contains(prefix)) remove_discard_route({prefix, LastResorts::kRank});
-    remove_discard_route({prefix, metric_});
+    for (const uint32_t metric : {LastResorts::kRank, metric_}) remove_discard_route({prefix, metric});
   }
   return refusal;
 }

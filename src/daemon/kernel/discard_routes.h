@@ -13,8 +13,10 @@ class DiscardRoutes {
   // Each device's name has one of these, so that two routers on one host tell their routes apart. See debian/postrm.
   static constexpr uint32_t kFirstMetric = 4'290'000'000;
   static constexpr uint32_t kMetrics = 1'000'000;
+  static constexpr uint32_t kStandIn = LastResorts::kRank - 1;
   static bool is_own(uint32_t metric) {
-    return metric == LastResorts::kRank || (metric >= kFirstMetric && metric < kFirstMetric + kMetrics);
+    return metric == LastResorts::kRank || metric == kStandIn ||
+           (metric >= kFirstMetric && metric < kFirstMetric + kMetrics);
   }
 
   explicit DiscardRoutes(const DaemonConfig& config);
@@ -22,8 +24,10 @@ class DiscardRoutes {
   // These two return why, if the kernel refuses a route: that must not keep the others out.
   // The first is for a host whose routes are yet to come, so it takes each prefix to have a last resort.
   std::string add(std::span<const wire::Prefix> prefixes) const;
-  // Also removes the others. Unless `last_resorts` are all, it leaves what may outrank one. Throws std::system_error.
-  std::string keep_only(std::span<const wire::Prefix> prefixes, const LastResorts& last_resorts, bool are_all);
+  // Also removes the others, but for what may outrank a last resort that is not known yet. Throws std::system_error.
+  std::string keep_only(std::span<const wire::Prefix> prefixes, LastResorts& last_resorts);
+  // Adds a route that outranks last resorts, with its discard route behind it. Throws std::system_error.
+  static void put_before(unsigned device, const PlainRoute& route);
 
   // An earlier run may have learned prefixes whose file is lost. So a router that learns leaves the routes that it has
   // found, until it knows what has become of those prefixes.

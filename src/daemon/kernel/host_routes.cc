@@ -12,8 +12,8 @@ uint8_t HostRoutes::length_for(const wire::Prefix& prefix) {
     if (!route) return 0;
     if (route->prefix.length <= prefix.length) {
       if (OwnRoutes::is_own(route->metric) || route->prefix.length == 0) return 0;
-      weighed_.insert(route->prefix);
-      return route->prefix.length - is_last_resort(*route);
+      const LastResorts::Kinds kinds = last_resorts_.of(route->prefix);
+      return route->prefix.length - (route->metric > LastResorts::kRank ? kinds.is_ranked_lower : kinds.is_null_routed);
     }
     address = last_address_in(wire::Prefix::covering(address, route->prefix.length));
     if (address == last_address_in(prefix)) return prefix.length;
@@ -39,11 +39,6 @@ const HostRoutes::Discards& HostRoutes::discards_of(bool is_ipv4, bool with_obje
   std::ranges::sort(routes, {}, &PlainRoute::metric);  // the first of each prefix stays
   for (const PlainRoute& route : routes) entry->second.insert(route.prefix, route);
   return entry->second;
-}
-
-bool HostRoutes::is_last_resort(const PlainRoute& route) const {
-  return (route.metric > LastResorts::kRank ? last_resorts_.ranked_lower : last_resorts_.null_routed)
-      .contains(route.prefix);
 }
 
 }  // namespace tallymesh

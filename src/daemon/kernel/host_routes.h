@@ -9,23 +9,19 @@ namespace tallymesh {
 
 class HostRoutes {
  public:
-  explicit HostRoutes(const LastResorts& last_resorts) : last_resorts_(last_resorts) {}
+  explicit HostRoutes(LastResorts& last_resorts) : last_resorts_(last_resorts) {}
 
   // The length of the host's longest route that holds all of the prefix, or 0 if none shows. A last resort counts as
   // one bit shorter, as it loses to an aggregate of its own length. Throws std::system_error.
   uint8_t length_for(const wire::Prefix& prefix);
-  // The routes whose length it has given.
-  const absl::flat_hash_set<wire::Prefix>& weighed() const { return weighed_; }
 
  private:
   using Discards = wire::PrefixTable<PlainRoute>;
 
   std::optional<PlainRoute> route_for(const wire::Address& address);
   const Discards& discards_of(bool is_ipv4, bool with_objects);
-  bool is_last_resort(const PlainRoute& route) const;
 
-  const LastResorts& last_resorts_;
-  absl::flat_hash_set<wire::Prefix> weighed_;
+  LastResorts& last_resorts_;
   std::map<std::pair<bool, bool>, Discards> discards_;  // read when they are first needed
 };
 

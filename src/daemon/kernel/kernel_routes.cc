@@ -1,12 +1,12 @@
 #include "daemon/kernel/kernel_routes.h"
 
+#include <linux/rtnetlink.h>
+
 #include <numeric>
 
 namespace tallymesh {
 namespace {
 
-// The gaps move from dump to dump, so a route that is missed this often is gone.
-constexpr uint16_t kMostMisses = 30;
 // All that the kernel compares with a route's TOS. So a route that names other bits is never used.
 constexpr uint8_t kTosBits = 0x1c;
 
@@ -16,12 +16,6 @@ void remove_all(List& list, const Test& test) {
 }
 
 }  // namespace
-
-wire::Address last_address_in(const wire::Prefix& prefix) {
-  wire::Address last = prefix.address;
-  for (size_t bit = prefix.length; bit < 8 * last.size(); ++bit) last[bit / 8] |= 0x80 >> bit % 8;
-  return last;
-}
 
 void KernelRoutes::apply(const KernelChange& change) {
   ++changes_;
@@ -102,7 +96,7 @@ KernelRoutes::Entries KernelRoutes::entries_for(const RouteChange& change) {
       if (object == objects_.end()) continue;
       target = object->second;
     }
-    entries.push_back({change.metric, route, target, change.preference, weight, pass()});
+    entries.push_back({change.metric, route, target, change.is_last_resort, change.preference, weight, pass()});
   }
   return entries;
 }
@@ -132,19 +126,11 @@ void KernelRoutes::on(const LocalChange& change) {
   }
 }
 
-void KernelRoutes::sweep_table(Table& table, const Sweep& sweep) {
-  const auto may_be_skipped = [&](const wire::Prefix& prefix) {
-    const auto covers = [&, at = last_address_in(prefix)](const auto& gap) {
-      return &table != &main_ || (gap.first <= at && at <= gap.second);
-    };
-    return !wire::is_ipv4(prefix.address) && std::ranges::any_of(sweep.gaps, covers);
-  };
+void KernelRoutes::sweep_table(uint32_t id, Table& table, const Sweep& sweep) {
   const auto is_gone = [&](auto& route) {
     count_in(table, route.second, -1);
-    remove_all(route.second, [&](const Entry& entry) {
-      const uint16_t misses = pass() - entry.pass;
-      return misses > 0 && (misses >= kMostMisses || !may_be_skipped(route.first));
-    });
+    remove_all(route.second,
+               [&](const Entry& entry) { return entry.pass != pass() && !listed_.gaps->may_hide(id, route.first); });
     count_in(table, route.second, +1);
     return route.second.empty();
   };
@@ -154,20 +140,36 @@ void KernelRoutes::sweep_table(Table& table, const Sweep& sweep) {
   std::erase_if(table.selective, [](const auto& one) { return one.second.empty(); });
 }
 
+void KernelRoutes::on(const Listed& listed) {
+  listed_ = listed;
+  unread_ = unread_ ? unread_->common_with(*listed.gaps) : *listed.gaps;
+}
+
 void KernelRoutes::on(const Sweep& sweep) {
-  is_whole_ = true;
-  sweep_table(main_, sweep);
-  for (auto& [id, table] : others_) sweep_table(table, sweep);
+  sweep_table(RouteChange::kMainTable, main_, sweep);
+  for (auto& [id, table] : others_) sweep_table(id, table, sweep);
   if (sweep.shard > 0) return;
   std::erase_if(others_, [](const auto& one) {
     return one.second.selective.empty() && std::ranges::all_of(one.second.shards, &Shard::empty);
   });
   for (const auto& [prefix, named] : std::vector(local_passes_.begin(), local_passes_.end())) {
-    if (named != pass() && sweep.gaps.empty()) on(LocalChange{prefix, /*is_deleted=*/true});
+    if (named != pass() && !listed_.gaps->may_hide(RT_TABLE_LOCAL, prefix))
+      on(LocalChange{prefix, /*is_deleted=*/true});
   }
   absl::erase_if(objects_, [&](const auto& object) {
-    return targets_.at(object.second).pass != pass() && targets_.erase(object.second) > 0;
+    return listed_.has_all_objects && targets_.at(object.second).pass != pass() && targets_.erase(object.second) > 0;
   });
+}
+
+absl::InlinedVector<uint32_t, 2> KernelRoutes::metrics_of_last_resorts(const wire::Prefix& prefix) const {
+  absl::InlinedVector<uint32_t, 2> metrics;
+  const Shard& shard = main_.shards[shard_of(prefix)];
+  const auto route = shard.find(prefix);
+  if (route == shard.end()) return metrics;
+  for (const Entry& entry : route->second) {
+    if (entry.is_last_resort && !went_with_its_object(entry)) metrics.push_back(entry.metric);
+  }
+  return metrics;
 }
 
 // By the hash's top bits, as the shard itself goes by the low ones.

@@ -11,7 +11,7 @@
 #include <map>
 #include <variant>
 
-#include "wire/ip.h"
+#include "daemon/kernel/dump_gaps.h"
 
 namespace tallymesh {
 
@@ -39,6 +39,7 @@ struct RouteChange {
   int8_t preference = 0;    // of IPv6 routes with one metric, the highest is used
   uint32_t object = 0;      // the id of a nexthop object
   bool has_rivals = false;  // it is added beside another of this metric
+  bool is_last_resort = false;
   absl::InlinedVector<Hop, 2> hops;
 };
 
@@ -61,20 +62,18 @@ struct LocalChange {
   bool is_deleted = false;
 };
 
-// After notifications were lost: a Resync, then the whole table, then a Sweep of each shard to drop what did not come.
+// After notifications were lost: a Resync, and then the whole table. Only if that reading comes to its end do a Listed
+// and a Sweep of each shard follow, to drop what did not come.
 struct Resync {};
+struct Listed {
+  std::shared_ptr<const DumpGaps> gaps = std::make_shared<DumpGaps>();
+  bool has_all_objects = true;
+};
 struct Sweep {
-  // Where the IPv6 dump may have skipped routes of the main table. The kernel lists them in the order of their last
-  // addresses.
-  using Gaps = std::vector<std::pair<wire::Address, wire::Address>>;
-
   size_t shard = 0;
-  Gaps gaps;
 };
 
-wire::Address last_address_in(const wire::Prefix& prefix);
-
-using KernelChange = std::variant<RouteChange, ObjectChange, LocalChange, Resync, Sweep>;
+using KernelChange = std::variant<RouteChange, ObjectChange, LocalChange, Resync, Listed, Sweep>;
 
 class KernelRoutes {
  public:
@@ -100,8 +99,15 @@ class KernelRoutes {
   size_t prefixes() const { return main_.prefixes + other_prefixes_; }  // but for those that only lead elsewhere
   uint64_t changes() const { return changes_; }
   uint64_t resyncs() const { return resyncs_; }
-  // Until the whole table has been read once, a route that is missing here may still be in the kernel.
-  bool is_whole() const { return is_whole_; }
+  // Until a reading has passed there without a gap, a route that is missing here may still be in the kernel. The first
+  // is about the main table.
+  bool has_read(const wire::Prefix& prefix) const {
+    return unread_ && !unread_->may_hide(RouteChange::kMainTable, prefix);
+  }
+  bool has_read_routes_to(const wire::Address& address) const {
+    return unread_ && !unread_->may_hide_route_to(address);
+  }
+  absl::InlinedVector<uint32_t, 2> metrics_of_last_resorts(const wire::Prefix& prefix) const;
   // Whether a change has come that the kernel may have meant otherwise. Any thread may ask, and is told once.
   bool take_doubt() { return is_in_doubt_.exchange(false); }
 
@@ -115,7 +121,8 @@ class KernelRoutes {
   struct Entry {
     uint32_t metric;
     uint32_t route;
-    Serial target : 30;
+    Serial target : 29;
+    uint32_t is_last_resort : 1;
     int32_t preference : 2;
     uint16_t weight;
     uint16_t pass;  // when the kernel last named it
@@ -163,6 +170,7 @@ class KernelRoutes {
   void on(const ObjectChange& change);
   void on(const LocalChange& change);
   void on(Resync) { ++resyncs_; }
+  void on(const Listed& listed);
   void on(const Sweep& sweep);
 
   uint16_t pass() const { return static_cast<uint16_t>(resyncs_); }
@@ -178,7 +186,7 @@ class KernelRoutes {
   Hops best_hops(const Entries& entries) const;
   Hops find(const Table& table, const wire::IpHeader& header) const;
   wire::NextHops next_hops_in(const Table& table, const wire::IpHeader& header) const;
-  void sweep_table(Table& table, const Sweep& sweep);
+  void sweep_table(uint32_t id, Table& table, const Sweep& sweep);
 
   Table main_;
   std::map<uint32_t, Table> others_;
@@ -192,7 +200,8 @@ class KernelRoutes {
   std::atomic<bool> has_other_tables_ = false;
   uint64_t changes_ = 0;
   uint64_t resyncs_ = 0;
-  bool is_whole_ = false;
+  Listed listed_;                   // the last
+  std::optional<DumpGaps> unread_;  // by every reading so far
   std::atomic<bool> is_in_doubt_ = false;
 
   // Packets come in trains.

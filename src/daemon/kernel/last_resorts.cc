@@ -4,74 +4,50 @@
 #include "operator/endpoint.h"
 
 namespace tallymesh {
-namespace {
 
-void add_to(LastResorts::Counts& counts, const wire::Prefix& prefix, int routes) {
-  if ((counts[prefix] += routes) == 0) counts.erase(prefix);
+// BIRD gives all its routes one metric too, and those into the mesh must win. A route that loses to tallyd's anyway
+// counts only if it would forward past the discard route.
+bool LastResorts::is_one(const nlmsghdr& message, const RouteChange& route) {
+  if (route.metric <= kRank) return is_of_frr(message) && discards(message);
+  const bool is_into_mesh = std::ranges::any_of(route.hops, [](const auto& hop) { return hop.gateway.has_value(); });
+  if (route.metric < OwnRoutes::kMetricWithSource) return !(is_into_mesh && is_of_bird(message));
+  return !is_into_mesh && !discards(message) && route.metric < DiscardRoutes::kFirstMetric + DiscardRoutes::kMetrics;
 }
 
-}  // namespace
-
-LastResorts LastResorts::shown_by(std::span<const PlainRoute> own) {
-  LastResorts shown;
-  absl::flat_hash_set<wire::Prefix> routed;
-  for (const PlainRoute& route : own) {
-    if (route.metric == kRank)
-      shown.ranked_lower[route.prefix] = 1;
-    else
-      routed.insert(route.prefix);
-  }
-  for (const wire::Prefix& prefix : routed) {
-    const auto is_routed = [&](const wire::Prefix& half) { return routed.contains(half); };
-    if (prefix.length < 128 && std::ranges::all_of(halves_of(prefix), is_routed)) shown.null_routed[prefix] = 1;
-  }
-  return shown;
+bool LastResorts::apply(std::span<const KernelChange> changes) {
+  const std::lock_guard lock(mutex_);
+  for (const KernelChange& change : changes) routes_.apply(change);
+  return std::ranges::any_of(changes, [this](const KernelChange& change) {
+    if (const auto* sweep = std::get_if<Sweep>(&change)) return sweep->shard == KernelRoutes::kShards - 1;
+    const auto* route = std::get_if<RouteChange>(&change);
+    const auto answer = route ? look_.answers.find(route->prefix) : look_.answers.end();
+    return answer != look_.answers.end() && answer->second != find(answer->first);
+  });
 }
 
-void LastResorts::add(const wire::Prefix& prefix, uint32_t metric, int routes) {
-  add_to(metric > kRank ? ranked_lower : null_routed, prefix, routes);
+void LastResorts::begin_look(std::span<const PlainRoute> own) {
+  Look look;  // made and freed without the lock
+  for (const PlainRoute& route : own) (route.metric == kRank ? look.outranking : look.routed).insert(route.prefix);
+  const std::lock_guard lock(mutex_);
+  std::swap(look_, look);
 }
 
-void LastResorts::add(const LastResorts& more) {
-  for (const auto& [prefix, routes] : more.ranked_lower) add_to(ranked_lower, prefix, routes);
-  for (const auto& [prefix, routes] : more.null_routed) add_to(null_routed, prefix, routes);
+LastResorts::Kinds LastResorts::of(const wire::Prefix& prefix) {
+  const std::lock_guard lock(mutex_);
+  const auto [answer, is_new] = look_.answers.try_emplace(prefix);
+  if (is_new) answer->second = find(prefix);
+  return answer->second;
 }
 
-bool LastResorts::has_any_of(const absl::flat_hash_set<wire::Prefix>& prefixes) const {
-  const auto is_one = [&](const auto& count) { return prefixes.contains(count.first); };
-  return std::ranges::any_of(ranked_lower, is_one) || std::ranges::any_of(null_routed, is_one);
-}
-
-bool LastResortFinder::see(const nlmsghdr& message, const RouteChange& route) {
-  using Kind = RouteChange::Kind;
-  if (route.table != RouteChange::kMainTable || route.source.length != 0 || route.tos != 0) return true;
-  const bool is_ranked_lower = route.metric > LastResorts::kRank && route.metric < OwnRoutes::kMetricWithSource;
-  const bool is_added = route.kind != Kind::kDelete &&
-                        (is_ranked_lower ? !is_unicast_route_of_bird(message) : is_null_route_of_frr(message));
-  const std::pair key(route.prefix, route.metric);
-  const bool was_known = routes_.contains(key);
-  if (!is_added && !was_known) return true;
-
-  std::set<uint32_t>& known = routes_[key];
-  const bool is_sure = route.kind != Kind::kReplace || known.size() <= 1;
-  if (route.kind == Kind::kReplace) known.clear();
-  for (const RouteChange::Hop& hop : route.hops) {
-    if (is_added) known.insert(hop.route);
-    if (route.kind == Kind::kDelete) known.erase(hop.route);
-  }
-  news_.add(route.prefix, route.metric, (known.empty() ? 0 : 1) - (was_known ? 1 : 0));
-  if (known.empty()) routes_.erase(key);
-  return is_sure;
-}
-
-void LastResortFinder::forget() {
-  for (const auto& [key, known] : routes_) news_.add(key.first, key.second, -1);
-  routes_.clear();
-}
-
-std::optional<LastResorts> LastResortFinder::take_news() {
-  if (std::exchange(has_told_, true) && news_.empty()) return std::nullopt;
-  return std::exchange(news_, {});
+LastResorts::Kinds LastResorts::find(const wire::Prefix& prefix) const {
+  Kinds kinds{.are_known = routes_.has_read(prefix)};
+  for (const uint32_t metric : routes_.metrics_of_last_resorts(prefix))
+    (metric > kRank ? kinds.is_ranked_lower : kinds.is_null_routed) = true;
+  if (kinds.are_known) return kinds;
+  const auto is_routed = [this](const wire::Prefix& one) { return look_.routed.contains(one); };
+  kinds.is_ranked_lower |= look_.outranking.contains(prefix);
+  kinds.is_null_routed |= prefix.length < 128 && is_routed(prefix) && std::ranges::all_of(halves_of(prefix), is_routed);
+  return kinds;
 }
 
 }  // namespace tallymesh

@@ -16,6 +16,8 @@
 namespace tallymesh {
 namespace {
 
+constexpr int kMostDumps = 100;
+
 Descriptor open_netlink(int part = NETLINK_ROUTE) {
   return Descriptor(::socket(AF_NETLINK, SOCK_RAW | SOCK_CLOEXEC, part));
 }
@@ -122,8 +124,8 @@ auto ask_for_route(const wire::Address& destination, const Origin& origin, unsig
 
 std::set<unsigned> devices_in(const nlmsghdr& answer) { return devices_of(ways_in(answer)); }
 
-// Zeros match all.
-void dump_routes_like(const rtmsg& filter, unsigned device, const VisitMessage& visit, const std::string& what) {
+// Zeros match all. It may skip some: see DumpGaps.
+void dump_routes_like(const rtmsg& filter, unsigned device, const VisitMessage& visit, const std::string& what) try {
   const Descriptor socket = open_netlink();
   const int on = 1;
   checked(::setsockopt(socket.get(), SOL_NETLINK, NETLINK_GET_STRICT_CHK, &on, sizeof on), what);
@@ -132,6 +134,8 @@ void dump_routes_like(const rtmsg& filter, unsigned device, const VisitMessage& 
   *static_cast<rtmsg*>(mnl_nlmsg_put_extra_header(request, sizeof(rtmsg))) = filter;
   if (device != 0) mnl_attr_put_u32(request, RTA_OIF, device);
   read_dump(socket.get(), Bytes(bytes).first(request->nlmsg_len), visit, what);
+} catch (const std::system_error& error) {
+  if (error.code() != std::errc::invalid_argument) throw;  // a kernel without IPv6 asks its other families instead
 }
 
 unsigned first_device_towards(const wire::Address& destination, const Origin& origin) {
@@ -174,7 +178,14 @@ int visit_messages(Bytes bytes, VisitMessage visit) {
     (*static_cast<VisitMessage*>(function))(*message);
     return int{MNL_CB_OK};
   };
-  return mnl_cb_run(bytes.data(), bytes.size(), 0, 0, call, &visit);
+  const auto end = [](const nlmsghdr* message, void*) {  // both kinds begin with a number
+    const Bytes payload = payload_after(*message, 0);
+    errno = payload.size() < sizeof(int) ? 0 : static_cast<int>(0 - load<unsigned>(payload.data()));
+    return errno > 0 ? int{MNL_CB_ERROR} : int{MNL_CB_STOP};
+  };
+  std::array<mnl_cb_t, NLMSG_DONE + 1> ends{};
+  ends[NLMSG_ERROR] = ends[NLMSG_DONE] = end;
+  return mnl_cb_run2(bytes.data(), bytes.size(), 0, 0, call, &visit, ends.data(), ends.size());
 }
 
 bool overlook_interruption(void* messages, int size) {
@@ -218,7 +229,16 @@ void dump_from_kernel(uint16_t type, size_t header_bytes, const VisitMessage& vi
   Buffer bytes(1024);
   nlmsghdr* request = begin_request(bytes, type, NLM_F_DUMP);
   mnl_nlmsg_put_extra_header(request, header_bytes);
-  read_dump(checked(socket.get(), what), Bytes(bytes).first(request->nlmsg_len), visit, what);
+  for (int tries = 0; tries < kMostDumps; ++tries) {
+    Buffer listed;
+    const auto keep = [&](const nlmsghdr& message) {
+      const auto* first = reinterpret_cast<const uint8_t*>(&message);
+      listed.insert(listed.end(), first, first + MNL_ALIGN(message.nlmsg_len));
+    };
+    if (read_dump(checked(socket.get(), what), Bytes(bytes).first(request->nlmsg_len), keep, what))
+      return void(visit_messages(listed, visit));
+  }
+  throw std::system_error(EAGAIN, std::generic_category(), "cannot " + what + ", which keep changing");
 }
 
 void add_address(unsigned device, const wire::Address& address, const wire::Address& far_end, const std::string& what) {
@@ -243,16 +263,16 @@ std::vector<PlainRoute> read_plain_routes(unsigned device) {
   return routes;
 }
 
-std::vector<wire::Prefix> read_discard_routes(uint32_t metric) {
-  std::vector<wire::Prefix> prefixes;
+std::vector<PlainRoute> read_discard_routes() {
+  std::vector<PlainRoute> routes;
   const auto note = [&](const nlmsghdr& message) {
     const auto route = prefix_and_metric_in(message);
-    if (route && route->metric == metric && table_in(message) == RT_TABLE_MAIN) prefixes.push_back(route->prefix);
+    if (route && table_in(message) == RT_TABLE_MAIN) routes.push_back(*route);
   };
   for (const uint8_t family : {AF_INET, AF_INET6})
     dump_routes_like({.rtm_family = family, .rtm_protocol = RTPROT_KERNEL, .rtm_type = RTN_UNREACHABLE}, 0, note,
                      "read the discard routes");
-  return prefixes;
+  return routes;
 }
 
 void add_discard_route(const PlainRoute& route) {

@@ -14,7 +14,7 @@ namespace tallymesh {
 
 using VisitMessage = std::function<void(const nlmsghdr&)>;
 
-// Returns as mnl_cb_run does.
+// Returns as mnl_cb_run does, but a dump that ends with an error has failed.
 int visit_messages(Bytes bytes, VisitMessage visit);
 
 // True if a change had interrupted the dump, which mnl_cb_run would take for an error.
@@ -26,7 +26,8 @@ void visit_attributes(Bytes attributes, absl::FunctionRef<void(uint16_t type, By
 
 // Sends the request, and visits all that it lists. False if a change came between. Throws as the next does.
 bool read_dump(int socket, Bytes request, const VisitMessage& visit, const std::string& what);
-// Visits all that a request of that type lists, for every family. Throws std::system_error, about `what`.
+// Visits all that a request of that type lists, for every family, once no change has come between. Throws
+// std::system_error, about `what`.
 void dump_from_kernel(uint16_t type, size_t header_bytes, const VisitMessage& visit, const std::string& what);
 
 // A single address, with no route. `far_end` may be the same. One that is there already stays. Both throw
@@ -43,7 +44,7 @@ void remove_route(unsigned device, const PlainRoute& route);
 
 // The same for `unreachable` routes with the protocol `kernel`, which routing daemons and network managers pass over.
 // One is added behind the others of its prefix and metric.
-std::vector<wire::Prefix> read_discard_routes(uint32_t metric);
+std::vector<PlainRoute> read_discard_routes();
 void add_discard_route(const PlainRoute& route);
 void remove_discard_route(const PlainRoute& route);
 

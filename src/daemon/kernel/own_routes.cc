@@ -30,20 +30,20 @@ bool is_for_lack_of_ipv6(const std::system_error& error) {
 
 // No metric beats a null route of FRR's without making FRR withdraw it, and so hide it. The prefix's halves do.
 std::vector<PlainRoute> routes_for(const OwnRoutes::Prefixes& prefixes, const MeshSources& sources,
-                                   const LastResorts& last_resorts) {
+                                   LastResorts& last_resorts) {
   std::vector<PlainRoute> routes;
   absl::flat_hash_set<wire::Prefix> seen;
   const auto add = [&](const wire::Prefix& prefix) {
     if (!seen.insert(prefix).second) return;
     routes.push_back({prefix, OwnRoutes::kMetric});
     const auto& source = wire::is_ipv4(prefix.address) ? sources.ipv4 : sources.ipv6;
-    const bool must_outrank = last_resorts.ranked_lower.contains(prefix);
+    const bool must_outrank = last_resorts.of(prefix).is_ranked_lower;
     if (source || must_outrank)
       routes.push_back({prefix, must_outrank ? LastResorts::kRank : OwnRoutes::kMetricWithSource, source});
   };
   for (const wire::Prefix& prefix : prefixes) {
     add(prefix);
-    if (prefix.length < 128 && last_resorts.null_routed.contains(prefix)) std::ranges::for_each(halves_of(prefix), add);
+    if (prefix.length < 128 && last_resorts.of(prefix).is_null_routed) std::ranges::for_each(halves_of(prefix), add);
   }
   return routes;
 }
@@ -60,8 +60,8 @@ OwnRoutes::Terms::Terms(const DaemonConfig& config) {
   splits = config.splits_routes();
 }
 
-OwnRoutes::OwnRoutes(unsigned device, const DaemonConfig& config, Alarm alarm)
-    : device_(device), alarm_(std::move(alarm)), terms_(config), discards_(config) {}
+OwnRoutes::OwnRoutes(unsigned device, const DaemonConfig& config, KernelRoutes& copy, Alarm alarm)
+    : device_(device), alarm_(std::move(alarm)), last_resorts_(copy), terms_(config), discards_(config) {}
 
 void OwnRoutes::start() {
   look_and_report();
@@ -98,46 +98,15 @@ void OwnRoutes::on_news() {
   news_.notify_one();
 }
 
-void OwnRoutes::add_last_resorts(const LastResorts& news) {
-  const std::lock_guard lock(news_mutex_);
-  if (!unread_last_resorts_) unread_last_resorts_.emplace();
-  unread_last_resorts_->add(news);
-  news_.notify_one();
-}
-
 void OwnRoutes::on_frr_seen() {
   if (!has_seen_frr_.exchange(true)) on_news();
 }
 
-// Whether the last look would have gone otherwise.
-bool OwnRoutes::read_last_resorts() {
-  std::unique_lock lock(news_mutex_);
-  std::optional<LastResorts> news = std::exchange(unread_last_resorts_, std::nullopt);
-  lock.unlock();
-  if (!news) return false;
-  if (!last_resorts_) {
-    last_resorts_ = std::move(news);
-    return true;
-  }
-  last_resorts_->add(*news);
-  return news->has_any_of(held_) || news->has_any_of(weighed_);
-}
-
-void OwnRoutes::await_news(const std::stop_token& stop, Duration pause) {
-  const auto end = std::chrono::steady_clock::now() + pause;
-  while (std::chrono::steady_clock::now() < end) {
-    std::unique_lock lock(news_mutex_);
-    if (!news_.wait_until(lock, stop, end, [this] { return has_news_ || unread_last_resorts_; }) || has_news_) return;
-    lock.unlock();
-    const std::lock_guard looking(mutex_);
-    if (read_last_resorts()) return;
-  }
-}
-
 void OwnRoutes::follow(const std::stop_token& stop) {
   for (Duration work{};;) {
-    await_news(stop, std::clamp(kPausePerWork * work, kShortestPause, kLongestPause));
     std::unique_lock lock(news_mutex_);
+    news_.wait_for(lock, stop, std::clamp(kPausePerWork * work, kShortestPause, kLongestPause),
+                   [this] { return has_news_; });
     news_.wait_for(lock, stop, std::clamp(work, kBurstOfNews, kShortestPause), [] { return false; });
     if (is_device_back_.exchange(false)) {
       lock.unlock();
@@ -189,16 +158,20 @@ std::string OwnRoutes::look(bool is_trial) {
   std::string refusal;
   absl::flat_hash_set<wire::Prefix> held;
   absl::flat_hash_set<wire::Prefix> refused;
-  read_last_resorts();
-  const LastResorts shown = last_resorts_ ? LastResorts() : LastResorts::shown_by(own);
-  const LastResorts& last_resorts = last_resorts_ ? *last_resorts_ : shown;
-  const Prefixes prefixes = wanted_prefixes(last_resorts);
-  for (const PlainRoute& route : routes_for(prefixes, sources, last_resorts)) {
+  last_resorts_.begin_look(own);
+  const Prefixes prefixes = wanted_prefixes();
+  const Prefixes discarded = not_within(prefixes, terms_.fallbacks);
+  const absl::flat_hash_set<wire::Prefix> has_discard(discarded.begin(), discarded.end());
+  for (const PlainRoute& route : routes_for(prefixes, sources, last_resorts_)) {
     const auto there = found.extract({route.prefix, route.metric});
     const bool is_main = route.metric == kMetric;
     if (!there && is_main && held_.contains(route.prefix)) has_lost_ = true;
     try {
-      if (!there || there.mapped().source != route.source) add_route(device_, route);
+      if (!there && route.metric == LastResorts::kRank && has_discard.contains(route.prefix)) {
+        DiscardRoutes::put_before(device_, route);
+      } else if (!there || there.mapped().source != route.source) {
+        add_route(device_, route);
+      }
       if (is_main) held.insert(route.prefix);
     } catch (const std::system_error& error) {
       if (!is_main) continue;  // as when its source has just gone
@@ -210,20 +183,20 @@ std::string OwnRoutes::look(bool is_trial) {
   }
   held_ = std::move(held);
   refused_ = std::move(refused);
-  if (std::string why = put_discards_under(prefixes, last_resorts); !why.empty()) refusal = std::move(why);
+  if (std::string why = put_discards_under(discarded); !why.empty()) refusal = std::move(why);
   for (const auto& [key, route] : found) remove_route(device_, route);
   is_first_look_ = false;
   return refusal;
 }
 
 // While the routes above them are there, or one would stop packets that a shorter route takes into the mesh.
-std::string OwnRoutes::put_discards_under(const Prefixes& prefixes, const LastResorts& last_resorts) {
+std::string OwnRoutes::put_discards_under(const Prefixes& prefixes) {
   if (!terms_.learns) discards_.account_for_all();
   for (const Prefixes* known : {&terms_.routes, &terms_.fallbacks, &terms_.certified, &others_})
     discards_.account_for(*known);
   discards_.make_way_for(terms_.neighbors);
   awaits_all_ = discards_.has_inherited();
-  return discards_.keep_only(not_within(prefixes, terms_.fallbacks), last_resorts, last_resorts_.has_value());
+  return discards_.keep_only(prefixes, last_resorts_);
 }
 
 // Only the device's own address serves `masquerade` and `redirect`. FRR counts for good, as it may only be restarting.
@@ -254,16 +227,14 @@ MeshSources OwnRoutes::mend_addresses() {
   return sources;
 }
 
-OwnRoutes::Prefixes OwnRoutes::wanted_prefixes(const LastResorts& last_resorts) {
+OwnRoutes::Prefixes OwnRoutes::wanted_prefixes() {
   Prefixes whole = terms_.routes;
   if (terms_.learns) std::ranges::copy(routes_into_mesh(others_, terms_.certified), std::back_inserter(whole));
   if (!terms_.splits) return whole;
   Prefixes kept_out = terms_.certified;
   std::ranges::copy(terms_.neighbors, std::back_inserter(kept_out));
-  HostRoutes host(last_resorts);
-  Prefixes parts = route_around(whole, kept_out, std::bind_front(&HostRoutes::length_for, &host));
-  weighed_ = host.weighed();
-  return parts;
+  HostRoutes host(last_resorts_);
+  return route_around(whole, kept_out, std::bind_front(&HostRoutes::length_for, &host));
 }
 
 std::vector<PlainRoute> OwnRoutes::read_own_routes() const {

@@ -29,7 +29,7 @@ class OwnRoutes {
     return metric == kMetric || metric == kMetricWithSource || metric == LastResorts::kRank;
   }
 
-  OwnRoutes(unsigned device, const DaemonConfig& config, Alarm alarm);
+  OwnRoutes(unsigned device, const DaemonConfig& config, KernelRoutes& copy, Alarm alarm);
   // Returns once the kernel has the routes.
   void start();
 
@@ -43,7 +43,7 @@ class OwnRoutes {
   // These never wait.
   void on_news();
   void on_device_back() { is_device_back_ = true; }
-  void add_last_resorts(const LastResorts& news);
+  LastResorts& last_resorts() { return last_resorts_; }
   void on_frr_seen();
   bool awaits_all() const { return awaits_all_; }
   // Whether a route has gone since the last call. Other programs' routes may have gone with it, as silently.
@@ -62,27 +62,24 @@ class OwnRoutes {
   };
 
   void follow(const std::stop_token& stop);
-  void await_news(const std::stop_token& stop, Duration pause);
-  bool read_last_resorts();
   void withdraw();
   void look_and_report();
   std::string look(bool is_trial);
-  Prefixes wanted_prefixes(const LastResorts& last_resorts);
-  std::string put_discards_under(const Prefixes& prefixes, const LastResorts& last_resorts);
+  Prefixes wanted_prefixes();
+  std::string put_discards_under(const Prefixes& prefixes);
   std::vector<PlainRoute> read_own_routes() const;
   MeshSources mend_addresses();
   void serve_translation(MeshSources& sources);
 
   unsigned device_;
   Alarm alarm_;
-  std::mutex mutex_;  // for these eleven, and held through a look
+  LastResorts last_resorts_;
+  std::mutex mutex_;  // for these eight, and held through a look
   Terms terms_;
   Prefixes others_;
   DiscardRoutes discards_;
   absl::flat_hash_set<wire::Prefix> held_;  // by the kernel after the last look
   absl::flat_hash_set<wire::Prefix> refused_;
-  absl::flat_hash_set<wire::Prefix> weighed_;  // the host's routes by which that look split aggregates
-  std::optional<LastResorts> last_resorts_;
   bool is_first_look_ = true;
   std::string last_refusal_;
   bool is_translation_unserved_ = false;
@@ -90,10 +87,9 @@ class OwnRoutes {
   std::atomic<bool> awaits_all_ = true;
   std::atomic<bool> has_lost_ = false;
   std::atomic<bool> is_device_back_ = false;
-  std::mutex news_mutex_;  // for these three
+  std::mutex news_mutex_;  // for these two
   std::condition_variable_any news_;
   bool has_news_ = false;
-  std::optional<LastResorts> unread_last_resorts_;
   std::jthread thread_;
 };
 

@@ -83,7 +83,6 @@ void RouteFollower::follow() {
     }
     read_notifications([this](const nlmsghdr& message) { on_message(message); });
     hand_over();
-    if (const auto news = last_resorts_.take_news()) own_.add_last_resorts(*news);
     is_reading_ = is_in_doubt_;
     std::this_thread::sleep_for(kGathering);
     if (unapplied_batches_ == 0) log_.set_has_other_tables(routes_.has_other_tables());
@@ -94,58 +93,72 @@ void RouteFollower::follow() {
 
 // The old routes serve meanwhile. What changes during the dumps waits as notifications, and is applied after them.
 void RouteFollower::resync() {
-  read_notifications([](const nlmsghdr&) {});
+  read_notifications([this](const nlmsghdr& message) { on_message(message); });  // a dump may skip what they add
   is_in_doubt_ = false;
   ++resyncs_;
   add(Resync{});
-  last_resorts_.forget();
-  dump(RTM_GETNEXTHOP, AF_UNSPEC);
-  Sweep::Gaps gaps = dump(RTM_GETROUTE, AF_INET6);
-  // The kernel finds its place in the IPv6 table by counting, so after a deletion it may have skipped other routes.
-  read_notifications([this](const nlmsghdr& message) {
-    const bool is_ipv6 = *static_cast<const uint8_t*>(mnl_nlmsg_get_payload(&message)) == AF_INET6;
-    const bool is_route = message.nlmsg_type == RTM_NEWROUTE || message.nlmsg_type == RTM_DELROUTE;
-    if (is_ipv6 || !is_route) on_message(message);  // IPv4's dump is still to come
-    is_in_doubt_ |= message.nlmsg_type == RTM_DELROUTE && is_ipv6;
-  });
-  if (!is_in_doubt_) gaps.clear();
-  dump(RTM_GETROUTE, AF_INET);
+  const Socket socket = open_socket(0);  // one for all, as the first read of a new one always has the same size
+  dump(*socket, RTM_GETNEXTHOP, AF_UNSPEC);
+  const bool has_all_objects = !is_in_doubt_;
+  const auto gaps = std::make_shared<DumpGaps>(read_routes(*socket, AF_INET6));
+  gaps->add(read_routes(*socket, AF_INET));
+  if (stop_.stop_requested()) return;
+  add(Listed{gaps, has_all_objects});
   for (size_t shard = 0; shard < KernelRoutes::kShards; ++shard) {
-    add(Sweep{shard, gaps});
+    add(Sweep{shard});
     hand_over();
   }
 }
 
+// Returns where it may have missed some. Another reading then follows.
+DumpGaps RouteFollower::read_routes(mnl_socket& socket, uint8_t family) {
+  const bool was_in_doubt = std::exchange(is_in_doubt_, false);
+  const DumpGaps gaps = dump(socket, RTM_GETROUTE, family);
+  read_notifications([&](const nlmsghdr& message) {
+    const auto route = prefix_and_metric_in(message);
+    const bool is_of_other_family = route && wire::is_ipv4(route->prefix.address) != (family == AF_INET);
+    if (is_of_other_family && family == AF_INET6) return;  // IPv4's dump is still to come
+    on_message(message);
+    if (route && !is_of_other_family && message.nlmsg_type == RTM_DELROUTE)
+      is_in_doubt_ |= gaps.may_open_by(route->prefix);
+    if (message.nlmsg_type == RTM_DELNEXTHOP) is_in_doubt_ |= family == AF_INET6;  // its routes may go in silence
+  });
+  return std::exchange(is_in_doubt_, is_in_doubt_ || was_in_doubt) ? gaps : DumpGaps();
+}
+
 // The kernel can lose its place only between two reads. Their size differs from one resync to the next.
-Sweep::Gaps RouteFollower::dump(uint16_t request, uint8_t family) {
+DumpGaps RouteFollower::dump(mnl_socket& socket, uint16_t request, uint8_t family) {
+  DumpGaps gaps;
+  if (stop_.stop_requested()) return gaps;
   const std::string what = "read the kernel's routes";
-  const Socket socket = open_socket(0);
   nlmsghdr* ask = mnl_nlmsg_put_header(received_.data());
   ask->nlmsg_type = request;
   ask->nlmsg_flags = NLM_F_REQUEST | NLM_F_DUMP;
   const size_t header = request == RTM_GETROUTE ? sizeof(rtmsg) : sizeof(nhmsg);
   *static_cast<uint8_t*>(mnl_nlmsg_put_extra_header(ask, header)) = family;  // both begin with it
-  checked(mnl_socket_sendto(socket.get(), ask, ask->nlmsg_len), what);
+  checked(mnl_socket_sendto(&socket, ask, ask->nlmsg_len), what);
   const size_t read_size = (32 - resyncs_ % 16) << 10;
-  Sweep::Gaps gaps;
-  wire::Address place{};
+  std::optional<uint32_t> table;
+  wire::Prefix last;
   bool is_in_gap = false;
   const auto visit = [&](const nlmsghdr& message) {
     on_message(message);
-    if (const auto next = place_in_ipv6_dump(message)) {
-      if (std::exchange(is_in_gap, false)) gaps.emplace_back(place, *next);
-      place = *next;
-    }
+    const auto next = prefix_and_metric_in(message);
+    if (!next) return;
+    const auto next_table = table_in(message);
+    if (std::exchange(is_in_gap, false) && table)
+      gaps.add_between(*table, last, next_table == table ? std::optional(next->prefix) : std::nullopt);
+    std::tie(table, last) = std::pair(next_table, next->prefix);
   };
   for (int result = MNL_CB_OK; result != MNL_CB_STOP && !stop_.stop_requested();) {
-    const int size = checked(mnl_socket_recvfrom(socket.get(), received_.data(), read_size), what);
+    const int size = checked(mnl_socket_recvfrom(&socket, received_.data(), read_size), what);
     // Changes may never pause, and the notifications that this reading replaces are gone. Another reading follows.
     is_in_doubt_ |= overlook_interruption(received_.data(), size);
     result = visit_messages(Bytes(received_).first(size), visit);
-    if (result == MNL_CB_ERROR && errno == EOPNOTSUPP) return {};  // nexthop objects came with Linux 5.3
+    if (result == MNL_CB_ERROR && errno == EOPNOTSUPP) return gaps;  // nexthop objects came with Linux 5.3
     is_in_gap |= checked(result, what) != MNL_CB_STOP;
   }
-  if (is_in_gap) gaps.emplace_back(place, last_address_in({}));
+  if (is_in_gap && table) gaps.add_between(*table, last, std::nullopt);
   return gaps;
 }
 
@@ -170,7 +183,7 @@ void RouteFollower::on_message(const nlmsghdr& message) {
   auto change = read_change(message, device_);
   if (!change) return;
   if (is_of_frr(message)) own_.on_frr_seen();
-  if (const auto* route = std::get_if<RouteChange>(&*change)) is_in_doubt_ |= !last_resorts_.see(message, *route);
+  if (auto* route = std::get_if<RouteChange>(&*change)) route->is_last_resort = LastResorts::is_one(message, *route);
   if (const auto life = life_left(message); life && may_lead_into_mesh(*change)) {
     if (*life < 0s) return;
     next_expiry_ = std::min(next_expiry_, read_clock() + *life);
@@ -194,7 +207,7 @@ void RouteFollower::hand_over() {
   ++unapplied_batches_;
   applied_ = asio::post(loop_, std::packaged_task<void()>([this, batch = std::exchange(batch_, {})] {
                           const std::scoped_lock held(worker_);
-                          for (const KernelChange& change : batch) routes_.apply(change);
+                          if (own_.last_resorts().apply(batch)) own_.on_news();
                           --unapplied_batches_;
                         }));
 }

@@ -32,7 +32,8 @@ class RouteFollower {
 
   void follow();
   void resync();
-  Sweep::Gaps dump(uint16_t request, uint8_t family);
+  DumpGaps read_routes(mnl_socket& socket, uint8_t family);
+  DumpGaps dump(mnl_socket& socket, uint16_t request, uint8_t family);
   // Until none is waiting.
   void read_notifications(const Visit& visit);
   void on_message(const nlmsghdr& message);
@@ -52,7 +53,6 @@ class RouteFollower {
   std::atomic<int> unapplied_batches_ = 0;
   std::atomic<bool> is_reading_ = true;  // or must read all again
   HiddenDeletions hidden_deletions_;
-  LastResortFinder last_resorts_;
   size_t resyncs_ = 0;
   bool is_in_doubt_ = true;
   bool is_device_up_ = true;

@@ -196,13 +196,6 @@ bool HiddenDeletions::may_follow(const nlmsghdr& message) {
   return link.ifi_family != AF_BRIDGE && routed_devices_.erase(link.ifi_index) > 0;  // or it has only left a bridge
 }
 
-std::optional<wire::Address> place_in_ipv6_dump(const nlmsghdr& message) {
-  if (message.nlmsg_type != RTM_NEWROUTE) return std::nullopt;
-  const auto route = header_of<rtmsg>(message);
-  if (route.rtm_family != AF_INET6 || route.rtm_table != RT_TABLE_MAIN) return std::nullopt;
-  return last_address_in({address_in(Attributes(message, sizeof route)[RTA_DST]), route.rtm_dst_len});
-}
-
 Device device_in(const nlmsghdr& message) {
   const auto link = header_of<ifinfomsg>(message);
   const Attributes attributes(message, sizeof link);
@@ -279,10 +272,7 @@ std::optional<uint32_t> table_in(const nlmsghdr& message) {
   return Attributes(message, sizeof(rtmsg)).number(RTA_TABLE);
 }
 
-bool is_unicast_route_of_bird(const nlmsghdr& message) {
-  const auto route = header_of<rtmsg>(message);
-  return route.rtm_protocol == RTPROT_BIRD && route.rtm_type == RTN_UNICAST;
-}
+bool is_of_bird(const nlmsghdr& message) { return header_of<rtmsg>(message).rtm_protocol == RTPROT_BIRD; }
 
 bool is_of_frr(const nlmsghdr& message) {
   constexpr uint8_t kLastOfFrr = 198;  // from RTPROT_BGP on, each of its daemons has a number (frr.conf in rt_protos.d)
@@ -290,8 +280,6 @@ bool is_of_frr(const nlmsghdr& message) {
   const uint8_t protocol = is_object ? header_of<nhmsg>(message).nh_protocol : header_of<rtmsg>(message).rtm_protocol;
   return protocol == RTPROT_ZEBRA || protocol == RTPROT_BABEL || (protocol >= RTPROT_BGP && protocol <= kLastOfFrr);
 }
-
-bool is_null_route_of_frr(const nlmsghdr& message) { return is_of_frr(message) && discards(message); }
 
 bool discards(const nlmsghdr& message) {
   const uint8_t type = header_of<rtmsg>(message).rtm_type;

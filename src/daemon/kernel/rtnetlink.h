@@ -26,9 +26,6 @@ class HiddenDeletions {
   absl::flat_hash_set<unsigned> routed_devices_;
 };
 
-// As Sweep::Gaps counts. Empty unless it is a route of the main IPv6 table, into whichever device.
-std::optional<wire::Address> place_in_ipv6_dump(const nlmsghdr& message);
-
 // Of a policy rule: whether it leads to a table that a host has none for by default.
 bool is_rule_for_other_table(const nlmsghdr& message);
 
@@ -45,8 +42,7 @@ inline constexpr uint32_t kAnyTable = 0;
 
 // Of a route.
 std::optional<uint32_t> table_in(const nlmsghdr& message);
-bool is_unicast_route_of_bird(const nlmsghdr& message);
-bool is_null_route_of_frr(const nlmsghdr& message);
+bool is_of_bird(const nlmsghdr& message);
 bool discards(const nlmsghdr& message);  // as a black hole does
 
 // Of a route or a nexthop object.

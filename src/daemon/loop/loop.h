@@ -186,6 +186,7 @@ class Daemon::Loop final : private Host {
   std::optional<Tun> tun_;
   Buffer tun_memory_;
   Segmenter segmenter_;
+  KernelRoutes kernel_routes_;
   std::optional<OwnRoutes> own_routes_;
   std::optional<LearnedRoutes> learned_;
   std::optional<HostGuard> guard_;
@@ -193,7 +194,6 @@ class Daemon::Loop final : private Host {
   EarlyDrop early_drop_;
   Backpressure backpressure_;
   EgressDrop egress_drop_{[] { return processor_time(); }};
-  KernelRoutes kernel_routes_;
   std::optional<NextHopLog> next_hop_log_;
   std::optional<TableChoice> tables_;
   std::optional<RouteFollower> follower_;
