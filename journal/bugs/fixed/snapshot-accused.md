@@ -26,7 +26,7 @@ Statements, summaries and evidence are unchanged. A dropper gains nothing: a fal
 
 **Third fix.** The checksum had no key, and read only the two ends of each frame, so a compromised ingress could make two packets that it took for one. It now reads every byte, under a key of the session's. Two histories then pass for one once in 2^32.
 
-**Not shown.** By reading, a summary can leave unchecked if the router's clock was rolled back with it, and no datagram in the following second has room for a receipt.
+**Not shown.** By reading, a summary can leave unchecked if the router's clock was rolled back with it, and no datagram in the following second has room for a receipt. That was later [shown, and fixed](snapshot-summary-unchecked.md).
 
 **Test.** `ARouterThatIsResumedFromASnapshot.IsNotAccused` is the case that first showed it: 4 of its 16 rollbacks were accused, and now none. Its checks are as they were; its mesh moved to `hostile/row.h`.
 `IsNotAccusedIfOnlyItsMachineTellsIt` and `TwoEnds.ANeighborMayHaveForgottenBetweenAnyTwoSessions` also fail without the fix.

@@ -357,9 +357,12 @@ void Exchange::judge(Segment& segment, const Summary& theirs, const pb::Exchange
   if (own && !context_.ledger.excluded().bars(route)) {
     const Summary& opening = theirs.is_answer() ? *own : theirs;
     const Summary& answer = theirs.is_answer() ? theirs : *own;
-    if (verdict::contradict(opening, answer) && theirs.is_signed_by(*context_.topology.certificate(route.back())) &&
-        context_.ledger.accuse(opening.envelope, answer.envelope)) {
-      return accounts_.settle(segment, span, 0);
+    if (verdict::contradict(opening, answer)) {
+      // Promise 1: see the header. The span stays open, so this end asks in its turn.
+      if (!theirs.is_answer() && verdict::is_subset(opening.says.arrived(), answer.says.sent())) return;
+      if (theirs.is_signed_by(*context_.topology.certificate(route.back())) &&
+          context_.ledger.accuse(opening.envelope, answer.envelope))
+        return accounts_.settle(segment, span, 0);
     }
   }
   if (accounts_.is_stale(segment, span)) return;

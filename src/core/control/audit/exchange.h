@@ -8,8 +8,12 @@
 // each packet that the downstream end counted came in the session that the opening used, from a router that took it in
 // the session that the opening used, and so on up to the upstream end, which counted it before it left.
 //
-// Only blame needs that. An opening that gets no answer is sent again as `blind`: with the same counts and sums, but as
-// no evidence, so that it may cross any session.
+// A router that was resumed from a snapshot may have forgotten packets that it sent. It finds that out from the ACK
+// that comes with each message from its neighbour. So an opening has passed that check only for the packets that went
+// the other way, and too many arrivals from its author are held against the segment only once an answer shows them.
+//
+// Only blame needs all that. An opening that gets no answer is sent again as `blind`: with the same counts and sums,
+// but as no evidence, so that it may cross any session.
 #pragma once
 
 #include <deque>
