@@ -8,11 +8,13 @@ namespace {
 constexpr long kUnboundedErrorUs = 16'000'000;
 
 // Many versions of ntpd start with both errors at 16 microseconds, meaning seconds, before they have heard any server.
-// Unlike chrony they use the kernel's loop, and unlike timesyncd they estimate an error.
+// The kernel then adds to the bound in whole steps. Others say that they are unsynchronised: unlike chrony they use the
+// kernel's loop, and unlike timesyncd they estimate an error.
 bool is_ntpd_starting(const timex& state) {
   constexpr long kMistakenErrorUs = 16;
-  if ((state.status & STA_PLL) == 0 || state.esterror == 0) return false;
-  return (state.status & STA_UNSYNC) != 0 || (state.esterror == kMistakenErrorUs && state.offset == 0);
+  constexpr long kGrowthUs = 500;  // each second
+  return (state.esterror == kMistakenErrorUs && state.maxerror % kGrowthUs == kMistakenErrorUs && state.offset == 0) ||
+         ((state.status & STA_PLL) != 0 && (state.status & STA_UNSYNC) != 0 && state.esterror != 0);
 }
 
 }  // namespace

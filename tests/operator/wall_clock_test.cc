@@ -32,6 +32,10 @@ TEST(TheKernelsClock, IsNotSynchronisedUntilThenNorOnceItsErrorHasNoBound) {
   EXPECT_FALSE(is_clock_trusted(STA_PLL, 16'000'000, 0)) << "the same, before the kernel has set its flag";
   EXPECT_FALSE(is_clock_trusted(STA_PLL | STA_UNSYNC, 5'016, 16)) << "ntpd, ten seconds after its start";
   EXPECT_FALSE(is_clock_trusted(STA_PLL, 5'016, 16)) << "an older ntpd, likewise";
+  for (const int status : {0, STA_UNSYNC}) {
+    for (const long seconds : {0, 10, 30'000})
+      EXPECT_FALSE(is_clock_trusted(status, 16 + 500 * seconds, 16)) << "the oldest, which leave the loop off";
+  }
   EXPECT_FALSE(is_clock_trusted(STA_CLOCKERR, 500, 300)) << "broken hardware";
 }
 
