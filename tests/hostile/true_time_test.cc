@@ -256,6 +256,18 @@ TEST(AMeshWhoseTimeIsAGuess, SealsNothingUntilItIsResumed) {
   EXPECT_EQ(mesh.routers_that_said("no synchronised clock of this host bears out"), "abcdepqrz");
 }
 
+// Before its first seal is on its disk. No host's clock is synchronised after those reboots.
+TEST(TheOperatorsWordOnTheTime, OutlastsARestartAtOnceButNoReboot) {
+  NineClocks mesh({NineClocks::reboot("pqrabcdez", 10, 30, 200, 3), "{at_s: 31, crash: [z], for_s: 1}",
+                   "{at_s: 31, crash: [e], for_s: 1, reboot: true}", "{at_s: 40, crash: [e, z], for_s: 1}"});
+  mesh.run.run_until(30s);
+  mesh.resume(kCoreAndEdges);
+  for (const Duration until : {39s, 50s}) {
+    mesh.run.run_until(until);
+    EXPECT_EQ(mesh.routers_that([](const auto& one) { return one.needs_resume_for_clock(); }), "e");
+  }
+}
+
 // Most have lost the disks that would refute it.
 TEST(AMeshWhoseTimeIsAGuess, SealsNothingIfThatIsBehindEither) {
   NineClocks mesh({NineClocks::reboot("z", 10, -3600, 200, 3),

@@ -20,12 +20,15 @@ constexpr Duration kSpentInAdvance = (2 * limits::kPulsePeriod + limits::kDelta)
 
 const std::string kShiftKey = std::string(verdict::Ledger::kAsideKeys) + "shift";
 const std::string kUncheckedKey = std::string(verdict::Ledger::kAsideKeys) + "unchecked-clock";
+// Its values. It is empty while the host's clock is trusted on other grounds than the operator's word.
+constexpr std::string_view kUnchecked = "1";
+constexpr std::string_view kResumed = "resumed";
 
 }  // namespace
 
 // So that routers which restart with the right time need no step to rejoin. A wrong shift costs just that step.
 void TimeSource::load(const std::map<std::string, std::string>& stored) {
-  is_noted_unchecked_ = stored.contains(kUncheckedKey) && !stored.at(kUncheckedKey).empty();
+  if (stored.contains(kUncheckedKey)) note_ = stored.at(kUncheckedKey);
   const auto entry = stored.find(kShiftKey);
   if (entry == stored.end()) return;
   int64_t shift_s = 0;
@@ -34,10 +37,13 @@ void TimeSource::load(const std::map<std::string, std::string>& stored) {
   if (limits::is_a_time(clock_.mesh() - stored_shift_)) clock_.set_shift(stored_shift_);
 }
 
-// A host's clock by which it has sealed since the host booted is as good as before the restart.
+// A host's clock that the operator has checked, or by which it has sealed, since the host booted is as good as before
+// the restart. After a reboot that word is struck out at once, before the store can be proven whole again.
 void TimeSource::on_start(const Ranges& spent, bool has_run_on) {
   if (!spent.empty()) first_spent_ = spent[0].from;
-  if (!has_run_on || is_noted_unchecked_) return;
+  is_checked_ = is_resumed_ = has_run_on && note_ == kResumed;
+  if (!has_run_on && note_ == kResumed) write_note(kUnchecked);
+  if (!has_run_on || !note_.empty()) return;
   const MeshTime booted = clock_.mesh_of(Instant(0s));
   const auto due = [](uint64_t epoch) { return MeshTime(static_cast<int64_t>(epoch + limits::kSealWait) * 1s); };
   for (const auto& range : spent) {
@@ -57,17 +63,19 @@ void TimeSource::poll(bool is_sealing, std::optional<routing::Dissent> dissent) 
     flooding_.readvertise(routing::Flooding::News::kGood);
   }
   alarm_if_contradicted();
-  note_if_unchecked(is_sealing);
+  if (ledger_.may_store_aside()) write_note(note_for(is_sealing));
   count_hosts();
 }
 
 // By a host's clock that is behind, old seals seem to have come since its boot. The next start must not trust those.
-void TimeSource::note_if_unchecked(bool is_sealing) {
+std::string_view TimeSource::note_for(bool is_sealing) const {
   const bool is_trusted = is_sealing || is_checked_ || Clock::knows(clock_.basis());
-  const bool is_unchecked = !is_trusted || std::chrono::abs(clock_.adjusted()) > Clock::kTolerance;
-  if (is_unchecked == is_noted_unchecked_ || !ledger_.may_store_aside()) return;
-  is_noted_unchecked_ = is_unchecked;
-  ledger_.store_aside(kUncheckedKey, is_unchecked ? "1" : "");
+  if (!is_trusted || std::chrono::abs(clock_.adjusted()) > Clock::kTolerance) return kUnchecked;
+  return is_resumed_ ? kResumed : "";
+}
+
+void TimeSource::write_note(std::string_view note) {
+  if (note != note_) ledger_.store_aside(kUncheckedKey, note_ = note);
 }
 
 bool TimeSource::may_speak_up() const {
@@ -169,13 +177,16 @@ bool TimeSource::is_that_of_synchronised_hosts() const {
 }
 
 void TimeSource::on_resume() {
+  is_resumed_ |= requires_ntp_ && !clock_.is_confirmed();
   is_checked_ = true;
+  if (is_resumed_) write_note(note_for(/*is_sealing=*/false));
   kept_from_ = clock_.now();
   set_basis(find_basis(), routing::Flooding::News::kBad);
 }
 
 void TimeSource::on_step() {
   is_checked_ = clock_.is_confirmed();
+  is_resumed_ = false;
   took_time_ = clock_.now();
   counted_round_.reset();
   step_at_.reset();

@@ -52,7 +52,8 @@ class TimeSource {
   Clock::Basis find_basis() const;
   void set_basis(Clock::Basis basis, routing::Flooding::News news);
   void alarm_if_contradicted();
-  void note_if_unchecked(bool is_sealing);
+  std::string_view note_for(bool is_sealing) const;
+  void write_note(std::string_view note);
   void count_hosts();
   bool may_speak_up() const;
   std::optional<Duration> error_by_most_hosts() const;
@@ -76,8 +77,9 @@ class TimeSource {
   Duration rest_{};                     // after that, before it asks for another such step
   bool has_alarmed_ = false;
   bool requires_ntp_ = true;
-  bool is_checked_ = false;          // by its host, the operator, or seals before a restart. A step ends it
-  bool is_noted_unchecked_ = false;  // the host's clock, on the disk
+  bool is_checked_ = false;  // by its host, the operator, or seals before a restart. A step ends it
+  bool is_resumed_ = false;  // it took the operator's word
+  std::string note_;         // on the disk, about the host's clock
   std::optional<Instant> check_overdue_;
 };
 
