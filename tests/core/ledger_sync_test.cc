@@ -22,6 +22,7 @@ class ASession : public testing::Test {
   ASession() {
     chain[0].links.set_filter([this](RouterId, pb::Control& message) {
       if (message.has_record()) sent_.push_back(message);
+      if (message.has_record_request()) requests.push_back(message.record_request());
       return false;
     });
     sync.open(kNeighbor, inventory);
@@ -50,6 +51,7 @@ class ASession : public testing::Test {
   Counters counters;
   LedgerSync sync{keeper.ledger, chain[0].links, chain.clock, counters, [](const std::string&) {}};
   pb::Inventory inventory;
+  std::vector<std::string> requests;
 
  private:
   std::vector<pb::Control> sent_;
@@ -129,6 +131,72 @@ TEST_F(ASession, LetsARecordBeFetchedOnceForEachTimeOfDistrust) {
     EXPECT_THAT(sent(), IsEmpty());
     chain.wait(limits::kDistrustTime - 1s);
   }
+}
+
+// This router has convicted b by three witnesses, and its neighbour by others.
+class ARivalFinding : public ASession {
+ protected:
+  ARivalFinding() {
+    for (const uint8_t witness : {2, 3, 4}) keeper.keep(accusation(1, witness));
+    sync.on_inventory(kNeighbor, {});
+  }
+  void convict_by(std::initializer_list<uint8_t> witnesses) {
+    theirs_.ledger.set_f(witnesses.size() - 1);
+    for (const uint8_t witness : witnesses) theirs_.keep(accusation(1, witness));
+  }
+  void hear(bool is_only_offered) {
+    const Record& rival = theirs_.ledger.records().at(theirs_.ledger.excluded().all().at("convicted:b").key);
+    pb::Control message;
+    *message.mutable_record() = rival.message;
+    if (is_only_offered) message.mutable_record()->clear_kind();
+    message.set_abridged(rival.key);
+    sync.on_record(kNeighbor, message);
+    keeper.flush();
+  }
+  bool is_convicted_once_requests_are_answered() {
+    for (const std::string& key : std::exchange(requests, {})) keeper.keep(theirs_.ledger.records().at(key).message);
+    return keeper.ledger.excluded().is_convicted(RouterId{1});
+  }
+  // The neighbour has raised it so much earlier that it has offered its blame again, in vain.
+  void raise_f_late(bool is_only_offered) {
+    convict_by({5, 6, 7, 8});
+    for (int time = 0; time < 2; ++time) hear(is_only_offered);
+    ASSERT_THAT(requests, IsEmpty());
+    keeper.ledger.set_f(3);
+    ASSERT_FALSE(is_convicted_once_requests_are_answered());
+    sync.on_new_f();
+  }
+
+ private:
+  Keeper theirs_;
+};
+
+TEST_F(ARivalFinding, IsFetchedOnceAPardonOfOurWitnessIsEvenOnItsWayToTheDisk) {
+  convict_by({5, 6, 7});
+  hear(/*is_only_offered=*/true);
+  EXPECT_THAT(requests, IsEmpty());
+  keeper.ledger.submit(pardon(2), kNeighbor);
+  hear(/*is_only_offered=*/true);
+  ASSERT_FALSE(keeper.ledger.excluded().is_convicted(RouterId{1}));
+  EXPECT_TRUE(is_convicted_once_requests_are_answered());
+}
+
+TEST_F(ARivalFinding, IsOfferedAgainAfterThatPardon) {
+  const std::string ours = keeper.ledger.excluded().all().at("convicted:b").key;
+  sent();
+  announce(pardon(5));
+  chain.wait(3s);
+  EXPECT_THAT(sent(), testing::Contains("abridged " + ours));
+}
+
+TEST_F(ARivalFinding, ThatWasNotFetchedIsAskedForWhenOursFallsWithAHigherF) {
+  raise_f_late(/*is_only_offered=*/true);
+  EXPECT_TRUE(is_convicted_once_requests_are_answered());
+}
+
+TEST_F(ARivalFinding, ThatWasRefusedIsAskedForWhenOursFallsWithAHigherF) {
+  raise_f_late(/*is_only_offered=*/false);
+  EXPECT_TRUE(is_convicted_once_requests_are_answered());
 }
 
 TEST_F(ASession, OpensWithAnInventoryThatFitsAMessageHoweverMuchIsReplaced) {

@@ -173,6 +173,64 @@ TEST(AnEmptyDiskBehindAnother, NeverRunsWithoutAConvictionThatIsOnItsWay) {
   EXPECT_TRUE(yard.holds('g', kConviction));
 }
 
+// It is back, or on its way back, at each step between its neighbour's taking the record and that disk's confirming it.
+TEST(ASenderThatLosesItsDisk, GetsItsRecordBackWheneverTheNeighbourStoresIt) {
+  for (const int lost_after : {1, 3}) {
+    for (int stored_after = 0; stored_after < 25; ++stored_after) {
+      Yard yard("ab bc");
+      yard['b'].does_disk_hang = true;
+      yard.say('a', "b", verdict::accusation(20, 21));
+      yard.run((1 + lost_after) * kPollPeriod);
+      yard.wipe("a");
+      yard.start("a");
+      yard.run(stored_after * kPollPeriod);
+      yard['b'].does_disk_hang = false;
+      yard.run(3s);
+      for (const char name : yard.names)
+        EXPECT_TRUE(yard.holds(name, "accused:u:v")) << name << ", after " << lost_after << " and " << stored_after;
+    }
+  }
+}
+
+// Every host has rebooted, and e is convicted. Its neighbours have kept their disks, or have lost them.
+class AConvictInAMeshThatWaits : public testing::TestWithParam<bool> {
+ protected:
+  AConvictInAMeshThatWaits() {
+    convict(yard, 'e');
+    yard.has_operator = false;
+    yard.stop(yard.names);
+    for (const char name : yard.names) yard[name].has_mark = false;
+  }
+  void start_the_others() {
+    if (GetParam()) yard.wipe("abcd");
+    yard.start("abcd");
+    yard.run(8s);
+  }
+
+  Yard yard{"ab bc cd de ea ac"};
+};
+INSTANTIATE_TEST_SUITE_P(Disks, AConvictInAMeshThatWaits, testing::Bool());
+
+TEST_P(AConvictInAMeshThatWaits, IsNotResumedUnlessTheOperatorInsists) {
+  yard.start("e");
+  start_the_others();
+  EXPECT_THAT(yard['e'].router->resume(false), HasSubstr("it is convicted"));
+  EXPECT_EQ(yard['e'].router->resume(true), "");
+  yard.run(8s);
+  EXPECT_EQ(yard.running(yard.names), "e");
+}
+
+TEST_P(AConvictInAMeshThatWaits, NeitherEndsNorProlongsTheWaitByItsWord) {
+  yard.start("e");
+  yard['e'].router->resume(true);
+  start_the_others();
+  EXPECT_EQ(yard.running("abcd"), "");
+  EXPECT_TRUE(yard['a'].router->needs_resume());
+  EXPECT_EQ(yard['b'].router->resume(false), "");
+  yard.run(2s);
+  EXPECT_EQ(yard.running("abcd"), "abcd");
+}
+
 TEST(AMeshThatWasPausedAsAWhole, VouchesAgainThoughOneRouterStaysOff) {
   Yard yard(kWithASite);
   yard.stop("h");

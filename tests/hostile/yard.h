@@ -48,6 +48,7 @@ class Yard {
     std::optional<uint64_t> ticket;
     bool has_mark = false;
     bool is_paused = false;
+    bool does_disk_hang = false;
     size_t steps_left = SIZE_MAX;  // it dies after so many writes, syncs and marks
     std::vector<std::string> alarms;
     size_t seals = 0;
@@ -112,7 +113,7 @@ class Yard {
     for (const Instant end = now_ + time; now_ < end;) {
       now_ += kPollPeriod;
       for (auto& [name, node] : nodes_) take_turn(name, node);
-      resume_if_all_wait();
+      if (has_operator) resume_if_all_wait();
     }
   }
 
@@ -127,6 +128,7 @@ class Yard {
   }
 
   std::string names;
+  bool has_operator = true;
   std::string cut_off;  // these reach only each other
   wire::OperatorKey latest_key;
 
@@ -140,7 +142,8 @@ class Yard {
 
   void take_turn(char name, Node& node) {
     if (!node.router || node.is_paused) return;
-    if (const auto ticket = std::exchange(node.ticket, std::nullopt); ticket && node.step()) {
+    const auto ticket = node.does_disk_hang ? std::nullopt : std::exchange(node.ticket, std::nullopt);
+    if (ticket && node.step()) {
       node.disk = node.written;
       node.router->on_stored(now_, *ticket);
     }

@@ -34,6 +34,12 @@ std::vector<const Record*> Ledger::waiting_findings() const {
   return findings;
 }
 
+bool Ledger::has_evidence_against(RouterId router) const {
+  return excluded_.is_convicted(router) || std::ranges::any_of(waiting_findings(), [&](const Record* finding) {
+           return finding->convicts_by_witnesses() && finding->parties[0].id == router;
+         });
+}
+
 void Ledger::release_findings(const std::set<std::string>& vouched) {
   if (is_starting_) return;
   drop_void_findings();

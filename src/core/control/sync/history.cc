@@ -200,6 +200,9 @@ std::string History::why_unsure_of_majority(std::optional<size_t> listed) const 
 std::string History::resume(bool despite_partition, std::optional<size_t> listed) {
   size_.poll();
   survey();
+  if (ledger_.has_evidence_against(self_.id()) && !despite_partition)
+    return "it is convicted, so no other router takes its word; resume another, or only this one with "
+           "--despite-partition";
   if (const std::string why = why_unsure_of_majority(listed); !why.empty() && !despite_partition)
     return why + ", or take the risk with --despite-partition";
   is_resumed_ = owes_resume_ = true;

@@ -111,12 +111,21 @@ Rejection LedgerSync::on_record(RouterId from, pb::Control& message) {
   // What is only just in time here is late further on. Our own disk's time is not held against the author.
   const bool is_late = record->epoch <= clock_.epoch() + 1 && can_judge(record->author());
   const std::string stored_key = record->key;
-  const Rejection refusal = counters_.reject(ledger_.submit(std::move(*record), from));
+  const Epoch epoch = record->epoch;
+  const bool blames = record->blames();
+  const Rejection refusal = ledger_.submit(std::move(*record), from);
+  if (refusal == Reject::kRepeated && blames) return decline(from, stored_key);
+  if (!refusal && ledger_.holds(stored_key, epoch)) peers_[from].has[stored_key] = epoch;
   if (!refusal && is_late) late_.insert(stored_key);
   if (!refusal && !peers_[from].word) fetched_.insert(stored_key);
   // One that is upheld may follow only by the f of the certificates that were left out.
   if (refusal == Reject::kBadSignature && whole.has_finding() && !key.empty()) request(from, key);
-  return refusal;
+  return counters_.reject(refusal);
+}
+
+Rejection LedgerSync::decline(RouterId from, const std::string& key) {
+  if (auto& declined = peers_[from].declined; declined.size() < kMostAwaited) declined.insert(key);
+  return counters_.reject(Reject::kRepeated);
 }
 
 // It leaves the message an accusation, so that the router treats its refusal like that of any other record.
@@ -134,7 +143,7 @@ Rejection LedgerSync::on_piece(RouterId from, pb::Record& message) {
 void LedgerSync::note_holder(RouterId neighbor, const std::string& key, std::optional<Epoch> epoch) {
   const auto stored = ledger_.records().find(key);
   if (stored == ledger_.records().end()) {
-    holders_[key][neighbor] = epoch.value_or(0);
+    peers_[neighbor].has[key] = epoch.value_or(0);
   } else if (epoch ? *epoch <= stored->second.epoch : links_.overload().has(link::kStorm)) {
     auto& owed = peers_[neighbor].owed;  // it has waited to be sent
     if (const auto one = owed.find(key); one != owed.end() && one->second != Form::kWhole) owed.erase(one);
@@ -202,25 +211,22 @@ bool LedgerSync::put_off(RouterId from, const Record& record) {
   return true;
 }
 
-void LedgerSync::announce(const Record& record, RouterId except, bool is_new_blame) {
+void LedgerSync::announce(const Record& record, RouterId from, bool is_new_blame) {
   std::erase_if(unannounced_, [&](const std::string& key) { return !ledger_.records().contains(key); });
   unannounced_.insert(record.key);
-  std::set<RouterId> holders{except};
-  for (const auto& [holder, epoch] : holders_[record.key]) {
-    if (epoch <= record.epoch) holders.insert(holder);
-  }
-  holders_.erase(record.key);
-  // A router that returns must not send what it has missed back to all those that told it of that.
+  std::set<RouterId> holders;
   for (auto& [neighbor, peer] : peers_) {
+    if (const auto has = peer.has.extract(record.key); has && has.mapped() <= record.epoch) holders.insert(neighbor);
+    // A router that returns must not send what it has missed back to all those that told it of that.
     if (!peer.awaited.empty() && peer.awaited.erase(hash_of(record, peer.salt)) > 0) holders.insert(neighbor);
   }
   has_new_blame_ |= is_new_blame;
   const Source source = source_of(record);
   Backlog& backlog = backlogs_[source];
   if (backlog.held.empty()) backlog.since = clock_.now();
-  const bool may_go = take_relay(record, except, backlog) || is_new_blame;
+  const bool may_go = take_relay(record, from, backlog) || is_new_blame;
   may_go ? owe_to_all(record, holders) : void(backlog.held.insert(record.key));
-  if (link::Neighbor* link = links_.find(except); link && !may_go && except == record.author()) link->on_waste();
+  if (link::Neighbor* link = links_.find(from); link && !may_go && from == record.author()) link->on_waste();
   if (record.kind == Record::Kind::kPardon) offer_blame_again();
 }
 
@@ -235,6 +241,16 @@ bool LedgerSync::take_relay(const Record& record, RouterId from, Backlog& backlo
   if (was_fetched && backlog.fetched.take(now)) return true;
   if (from == record.author()) conduct_[from].own_records.take(now);
   return source_of(record).empty() || backlog.relays.take(now);
+}
+
+// A pardon reaches a neighbour ahead of what is offered after it. A higher f comes by the map, and may be any later.
+void LedgerSync::on_new_f() {
+  offer_blame_again();
+  for (auto& [neighbor, peer] : peers_) {
+    for (const std::string& key : std::exchange(peer.declined, {})) {
+      if (!ledger_.holds(key, UINT32_MAX)) request(neighbor, key);
+    }
+  }
 }
 
 void LedgerSync::offer_blame_again() {

@@ -46,10 +46,10 @@ class LedgerSync {
   Rejection on_record(RouterId from, pb::Control& message);
   Rejection on_record_request(RouterId from, const std::string& key);
 
-  // Others may have refused some for a finding that is now void, or no longer follows.
-  void offer_blame_again();
+  // Blame may have been refused, at either end of a link, for a finding that no longer follows.
+  void on_new_f();
   // New blame never waits, since this router will soon refuse packets for it. The ledger bounds how much there is.
-  void announce(const Record& record, RouterId except, bool is_new_blame = false);
+  void announce(const Record& record, RouterId from, bool is_new_blame = false);
   // A slow disk makes a correct author late. No delay makes it sign too often.
   enum class Fault : uint8_t { kNone, kLate, kTooOften };
   // After announce(). Whether the author is a neighbour whose declarations keep coming so, although its link is up.
@@ -81,12 +81,14 @@ class LedgerSync {
     Instant came;
     Epoch epoch;
   };
-  // For one session.
+  // For one session. All that is known of a neighbour's ledger belongs here, as it may return with another disk.
   struct Peer {
     std::map<std::string, Form> owed;       // by key: a record that changes while it waits is sent once
     std::map<uint64_t, Instant> requested;  // each is not sent again until then, unless it is offered again
     std::set<std::string> offered;          // keys: to it, and not sent since
+    std::set<std::string> declined;         // keys of its blame, which other blame made needless here
     std::map<std::string, Offer> offers;    // its own, while another neighbour is being asked
+    std::map<std::string, Epoch> has;       // of the records on their way to our disk, with its own epoch for each
     std::set<uint64_t> awaited;             // in its inventory, under that salt, and not here yet
     uint64_t salt = 0;
     bool has_sent_inventory = false;
@@ -131,6 +133,8 @@ class LedgerSync {
   void tell_list(RouterId neighbor, Peer& peer);
   const Abridged& abridge(const Record& record);
   Rejection on_piece(RouterId from, pb::Record& message);
+  void offer_blame_again();
+  Rejection decline(RouterId from, const std::string& key);
   void note_holder(RouterId neighbor, const std::string& key, std::optional<Epoch> epoch);
   bool take_relay(const Record& record, RouterId from, Backlog& backlog);
   void owe_to_all(const Record& record, const std::set<RouterId>& except = {});
@@ -155,10 +159,8 @@ class LedgerSync {
   Renew renew_;
   std::set<std::string> unannounced_;  // keys
   std::map<RouterId, Peer> peers_;
-  std::optional<FirstFetch> first_fetch_;  // once in a boot
-  // Of the records that are on their way to the disk, with the epoch that each neighbour has.
-  std::map<std::string, std::map<RouterId, Epoch>> holders_;
-  std::set<std::string> late_;                // those of them that were late when they came
+  std::optional<FirstFetch> first_fetch_;     // once in a boot
+  std::set<std::string> late_;                // the records on their way to the disk that were late when they came
   std::set<std::string> fetched_;             // and those that answered our inventory
   std::map<std::string, Abridged> abridged_;  // by key, within one poll
   std::map<std::string, Instant> asked_;      // keys that were offered

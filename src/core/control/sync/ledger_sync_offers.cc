@@ -64,7 +64,7 @@ void LedgerSync::owe_what_was_offered(RouterId neighbor) {
 
 Rejection LedgerSync::on_offer(RouterId from, const std::string& key, Offer offer) {
   if (key.size() > kLongestKey) return counters_.reject(Reject::kMalformed);
-  if (has_standing_rival(ledger_, key, offer.epoch)) return counters_.reject(Reject::kRepeated);
+  if (has_standing_rival(ledger_, key, offer.epoch)) return decline(from, key);
   std::map<std::string, Offer>& offers = peers_[from].offers;
   const bool is_first = asked_.try_emplace(key, clock_.now()).second;
   is_first || offers.size() >= kMostOffersKept ? request(from, key) : void(offers.insert_or_assign(key, offer));

@@ -78,7 +78,7 @@ void Refusals::overrule() {
 bool Refusals::has_voucher() const {
   return std::ranges::any_of(links_.all(), [&](const auto& link) {
     return link->has_session() && ledger_sync_.standing_of(link->neighbor()) == pb::Control::VOUCHES &&
-           !senders_.contains(link->neighbor());
+           !senders_.contains(link->neighbor()) && !ledger_.has_evidence_against(link->neighbor());
   });
 }
 
