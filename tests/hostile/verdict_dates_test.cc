@@ -23,14 +23,15 @@ events: [{}])",
                                           events)),
              {.has_wrong_time_servers = true}) {}
 
-  // At z, by id.
-  std::map<std::string, pb::Spell> spells_at(Duration time) {
+  // By id.
+  std::map<std::string, pb::Spell> spells_at(Duration time, const std::string& router = "z") {
     run_.run_until(time);
     std::map<std::string, pb::Spell> spells;
-    for (const pb::Spell& spell : run_.router("z")->verdict_dates()) spells[spell.says().id()] = spell;
+    for (const pb::Spell& spell : run_.router(router)->verdict_dates()) spells[spell.says().id()] = spell;
     return spells;
   }
   pb::Status status() { return run_.router("z")->status(Router::Detail::kBrief); }
+  bool has_evidence(const std::string& id) { return run_.router("z")->evidence(id).has_value(); }
   void clear_x() {
     pb::Order order;
     order.set_kind(pb::Order::CLEAR);
@@ -109,6 +110,26 @@ TEST(AVerdictsDate, IsToldOfAPardonedConvictionAndOfTheAccusationThatItReplaced)
     EXPECT_NEAR(last.at(id).until().at(), pardon, 2) << id;
     EXPECT_THAT(last.at(id).says().pardoned(), testing::ElementsAre("x"));
   }
+}
+
+const std::string kDropperAt3 = "{at_s: 3, attack: {routers: [x], action: drop, rate: 0.1, cover: lie}, for_s: 15}, ";
+
+// The first two lose their disks together, so z can learn it only once c has.
+TEST(APardonedConviction, KeepsItsDatesAndEvidenceThoughEveryRouterGetsANewDiskInTurn) {
+  std::string events = kDropperAt3 + "{at_s: 25, pardon: [x]}, {at_s: 60, crash: [z, c], for_s: 1, disk: empty}, ";
+  for (const auto& [second, router] : {std::pair(90, 'y'), {110, 'x'}, {130, 'b'}, {150, 'a'}})
+    events += fmt::format("{{at_s: {}, crash: [{}], for_s: 1, disk: empty}}, ", second, router);
+  DatedMesh mesh(events + all_crash_at(170));
+  const pb::Spell first = mesh.spells_at(55s).at("convicted:x");
+  for (const std::string router : {"a", "b", "x", "y", "c", "z"}) {
+    auto last = mesh.spells_at(172s, router);
+    EXPECT_NEAR(last["convicted:x"].from().at(), first.from().at(), 1) << router;
+    EXPECT_NEAR(last["convicted:x"].until().at(), first.until().at(), 1) << router;
+    EXPECT_THAT(last["convicted:x"].says().pardoned(), testing::ElementsAre("x"));
+    EXPECT_TRUE(last.contains("accused:x:c")) << router;
+  }
+  EXPECT_TRUE(mesh.has_evidence("convicted:x"));
+  EXPECT_EQ(std::ranges::count(mesh.status().exclusions(), "convicted:x", &pb::Exclusion::id), 0);
 }
 
 }  // namespace

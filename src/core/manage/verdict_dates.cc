@@ -8,8 +8,7 @@
 namespace tallymesh {
 namespace {
 
-constexpr size_t kMostEndedKept = 256;    // without blame
-constexpr size_t kMostEndedBlame = 1024;  // that is told: a rogue can make thousands of accusations
+constexpr size_t kMostEndedKept = 256;  // without blame
 
 // Either end of a link may declare it, and names can be given out again.
 std::string key_of_spell(const pb::Event& says) {
@@ -54,7 +53,7 @@ void VerdictDates::load(const std::map<std::string, std::string>& stored) {
 void VerdictDates::adopt(std::vector<pb::Spell> spells) {
   std::set<std::string> dated_by_records;
   for (const auto& [id, exclusion] : ledger_.excluded().all()) {
-    const verdict::Record* record = record_of(exclusion);
+    const verdict::Record* record = record_by(exclusion.key);
     if (record && record->taken.at > 0) dated_by_records.insert(key_of_spell(event_about(exclusion, topology_)));
   }
   for (pb::Spell& spell : spells) {
@@ -71,7 +70,7 @@ void VerdictDates::keep_first_dates() {
   for (const auto& [id, exclusion] : ledger_.excluded().all()) {
     const pb::Spell spell = spell_in_force(exclusion, ledger_.excluded());
     const std::string& key = *in_force.insert(key_of_spell(spell.says())).first;
-    if (!record_of(exclusion) && (!kept_.contains(key) || kept_.at(key).has_until())) keep(spell);
+    if (!record_by(exclusion.key) && (!kept_.contains(key) || kept_.at(key).has_until())) keep(spell);
   }
   for (auto& [key, spell] : kept_) {
     if (spell.has_until() || is_spell_of_blame(spell) || in_force.contains(key)) continue;
@@ -114,11 +113,21 @@ void VerdictDates::make_room() {
   kept_.erase(oldest);
 }
 
-const verdict::Record* VerdictDates::record_of(const verdict::Exclusion& exclusion) const {
-  for (const verdict::Records* records : {&ledger_.records(), &ledger_.fallen()}) {
-    if (const auto found = records->find(exclusion.key); found != records->end()) return &found->second;
+const verdict::Record* VerdictDates::record_by(const std::string& key) const {
+  for (const verdict::Records* records : {&ledger_.records(), &ledger_.fallen(), &told_}) {
+    if (const auto found = records->find(key); found != records->end()) return &found->second;
   }
   return nullptr;
+}
+
+void VerdictDates::on_told(verdict::Record blame, verdict::Date ended) {
+  ends_of_told_.emplace(blame.key, ended);
+  told_.emplace(blame.key, std::move(blame));
+}
+
+std::pair<verdict::Date, verdict::Date> VerdictDates::dates_of_ended(const verdict::Record& blame) const {
+  const pb::Spell spell = spell_of_ended(blame);
+  return {{spell.from().at(), Shift(spell.from().shift_s())}, {spell.until().at(), Shift(spell.until().shift_s())}};
 }
 
 // One that follows from several records began with the last of them.
@@ -127,11 +136,11 @@ pb::Spell VerdictDates::spell_in_force(const verdict::Exclusion& exclusion, cons
   *spell.mutable_says() = event_about(exclusion, topology_);
   if (const auto kept = kept_.find(key_of_spell(spell.says())); kept != kept_.end() && !kept->second.has_until()) {
     *spell.mutable_from() = kept->second.from();
-  } else if (const verdict::Record* record = record_of(exclusion)) {
+  } else if (const verdict::Record* record = record_by(exclusion.key)) {
     *spell.mutable_from() = message_of_date(record->date());
   } else {
     for (const auto& [id, part] : among.all()) {
-      const verdict::Record* ground = part.verdict >= exclusion.verdict ? record_of(part) : nullptr;
+      const verdict::Record* ground = part.verdict >= exclusion.verdict ? record_by(part.key) : nullptr;
       if (ground && std::ranges::count(part.routers, exclusion.routers[0]) > 0 && ground->date().at > spell.from().at())
         *spell.mutable_from() = message_of_date(ground->date());
     }
@@ -171,6 +180,8 @@ pb::Spell VerdictDates::spell_of_ended(const verdict::Record& blame) const {
   *spell.mutable_from() = message_of_date(blame.date());
   const verdict::Record* pardon = pardon_of(blame);
   *spell.mutable_until() = pardon ? message_of_date(pardon->date()) : pb::Date();
+  if (const auto told = ends_of_told_.find(blame.key); told != ends_of_told_.end())
+    *spell.mutable_until() = message_of_date(told->second);
   if (const auto kept = kept_.find(key_of_spell(spell.says())); kept != kept_.end()) {
     *spell.mutable_from() = kept->second.from();
     if (kept->second.has_until()) *spell.mutable_until() = kept->second.until();
@@ -182,7 +193,7 @@ pb::Spell VerdictDates::spell_of_ended(const verdict::Record& blame) const {
 
 VerdictDates::Spells VerdictDates::ended_blame() const {
   std::vector<const verdict::Record*> ended;
-  for (const verdict::Records* records : {&ledger_.records(), &ledger_.fallen()}) {
+  for (const verdict::Records* records : {&ledger_.records(), &ledger_.fallen(), &told_}) {
     for (const auto& [key, record] : *records) {
       const bool stands = record.blames() && !ledger_.excluded().voids(record) &&
                           ledger_.excluded().holds({record.verdict.value(), record.parties});

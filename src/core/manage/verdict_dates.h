@@ -13,6 +13,8 @@ namespace tallymesh {
 
 class VerdictDates {
  public:
+  static constexpr size_t kMostEndedBlame = 1024;  // that is told: a rogue can make thousands of accusations
+
   VerdictDates(const wire::Self& self, const Clock& clock, verdict::Ledger& ledger, const routing::Topology& topology);
 
   // After the ledger.
@@ -22,6 +24,13 @@ class VerdictDates {
   // The ledger's excluded set has changed. `cause` is the last record that did it, if any did.
   void on_change(const verdict::ExcludedSet& before, const verdict::Record* cause);
 
+  // Blame that had ended before this router heard of it: see ended_blame.h.
+  void on_told(verdict::Record blame, verdict::Date ended);
+  const verdict::Records& told() const { return told_; }
+  // Among those, or in the ledger.
+  const verdict::Record* record_by(const std::string& key) const;
+  std::pair<verdict::Date, verdict::Date> dates_of_ended(const verdict::Record& blame) const;
+
   // The verdicts in force, the blame that has ended, and the other verdicts that ended within a day.
   std::vector<pb::Spell> all() const;
 
@@ -30,7 +39,6 @@ class VerdictDates {
 
   pb::Spell spell_in_force(const verdict::Exclusion& exclusion, const verdict::ExcludedSet& among) const;
   pb::Spell spell_of_ended(const verdict::Record& blame) const;
-  const verdict::Record* record_of(const verdict::Exclusion& exclusion) const;
   const verdict::Record* pardon_of(const verdict::Record& blame) const;
   Spells ended_blame() const;
   void keep_first_dates();
@@ -41,7 +49,9 @@ class VerdictDates {
   verdict::Ledger& ledger_;
   const routing::Topology& topology_;
   std::string prefix_;  // names the mesh, as a router may be run with another's files by mistake
-  Spells kept_;         // as on the disk
+  verdict::Records told_;
+  std::map<std::string, verdict::Date> ends_of_told_;
+  Spells kept_;  // as on the disk
 };
 
 }  // namespace tallymesh

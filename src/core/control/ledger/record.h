@@ -44,6 +44,11 @@ struct Date {
   Shift shift{};
 
   static Date now(const Clock& clock) { return {seconds(clock.mesh().time_since_epoch()), clock.shift()}; }
+  // Empty unless it is a time.
+  static std::optional<Date> read(const pb::Control::Moment& moment);
+  pb::Control::Moment moment() const;
+  // Whatever steps of the mesh's time lie between the two.
+  bool is_after(const Date& other) const { return at - seconds(shift) > other.at - seconds(other.shift); }
 };
 
 struct Record {

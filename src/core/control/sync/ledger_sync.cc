@@ -113,6 +113,7 @@ Rejection LedgerSync::on_record(RouterId from, pb::Control& message) {
   const std::string stored_key = record->key;
   const Epoch epoch = record->epoch;
   const bool blames = record->blames();
+  record->taken = Date::read(message.began()).value_or(Date());
   const Rejection refusal = ledger_.submit(std::move(*record), from);
   if (refusal == Reject::kRepeated && blames) return decline(from, stored_key);
   if (!refusal && ledger_.holds(stored_key, epoch)) peers_[from].has[stored_key] = epoch;
@@ -395,7 +396,9 @@ void LedgerSync::serve(link::Neighbor& link, Peer& peer) {
     } else {
       const auto renewed = renew_ ? renew_(record->second) : std::nullopt;
       const pb::Record& stored = record->second.message;
-      links_.send(link.neighbor(), peer.pieces.begin(renewed ? *renewed : stored));
+      pb::Control message = peer.pieces.begin(renewed ? *renewed : stored);
+      if (record->second.kills_keys()) *message.mutable_began() = record->second.date().moment();
+      links_.send(link.neighbor(), message);
     }
     if (unannounced_.erase(owed.key())) on_announced_(record->second.id());
   }
