@@ -29,7 +29,7 @@ std::string event_text(const Json& event) {
   std::string what = event.value("id", "");
   if (kind == "moved") {
     what = fmt::format("traffic from {} to {}", route_text(routers), route_text(event.value("route", Json::array())));
-  } else if (kind == "epoch") {
+  } else if (kind == "epoch" || kind == "local_seal") {
     what = fmt::format("{} {}", event.value("epoch", 0U), event.value("excluded", ""));
   } else if (what.empty() && !routers.empty()) {
     what = kind == "ordered" ? route_text(routers) : routers.back().get<std::string>();

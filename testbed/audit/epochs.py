@@ -95,7 +95,7 @@ def only_a_mesh_that_has_lost_every_mark_needs_the_operator(run):
 def settled_seals(run, calm_after_s=DELTA_S):
     """The seals of routers to which nothing has happened for a while, so that every record that they hold counts."""
     for life in run.all_lives():
-        news = [event["t"] for event in life.events if event["event"] not in ("epoch", "moved")]
+        news = [event["t"] for event in life.events if event["event"] not in ("epoch", "local_seal", "moved")]
         for seal in life.all("epoch"):
             begin, end = as_of(seal) - SEALING_LIMIT_S, as_of(seal) + calm_after_s
             if as_of(seal) + DELTA_S < run.end and not any(begin <= t <= end for t in news):

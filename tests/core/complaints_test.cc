@@ -90,5 +90,21 @@ TEST(ASourceThatIsDeferred, HasItsVerdictsSealedIfRoutingObeysThem) {
   });
 }
 
+// Each gets another late verdict of c's. The third lacks one of e's, which was in time.
+TEST(TheRestOfASkippedEpoch, DependsOnAllButTheLateSource) {
+  std::array<Keeper, 3> routers;
+  for (uint8_t index = 0; Keeper & router : routers) {
+    router.ledger.epochs().resume(kNow);
+    if (index < 2) router.keep(declaration({4, 5}, kNow + 6));
+    router.run(10);
+    router.keep(declaration({2, static_cast<uint8_t>(7 + index++)}));
+    router.run(20);
+    ASSERT_FALSE(router.sealed.contains(kNow + 5));
+  }
+  EXPECT_EQ(routers[0].rest, routers[1].rest);
+  EXPECT_EQ(routers[0].rest.at(kNow + 5), routers[2].rest.at(kNow + 5));
+  EXPECT_NE(routers[0].rest.at(kNow + 6), routers[2].rest.at(kNow + 6));
+}
+
 }  // namespace
 }  // namespace tallymesh::verdict

@@ -173,6 +173,7 @@ class Keeper final : Ledger::Listener {
   }
   void on_durable(const Record& record, RouterId, const ExcludedSet&) override { announced.push_back(record.id()); }
   void on_sealed(Epoch epoch, const std::string& digest) override { sealed[epoch] = digest, on_history(); }
+  void on_sealed_without(Epoch epoch, const std::string& digest, const Sources&) override { rest[epoch] = digest; }
   void on_superseded(Epoch first, Epoch last, const std::set<std::string>&) override { superseded[first] = last; }
   void on_history() override { mark_ = wall_clock_offset(); }
   Duration wall_clock_offset() const {
@@ -200,6 +201,7 @@ class Keeper final : Ledger::Listener {
   std::map<std::string, std::string> disk;
   std::vector<std::string> announced;  // what a router would now tell its neighbours
   std::map<Epoch, std::string> sealed;
+  std::map<Epoch, std::string> rest;  // of the epochs that it has skipped
   std::map<Epoch, Epoch> superseded;
   int alarms = 0;
   int pardons = 0;

@@ -228,6 +228,35 @@ traffic: {pps_per_router: 0, streams: [{name: acme, customer: acme, from: a, to:
   EXPECT_GE(outcome.epochs_sealed_since(25), 24);
 }
 
+// One declaration, dated so far from now. The rest of each seal has a correct router's verdict on a link.
+class OneMisdatedDeclaration : public testing::TestWithParam<int> {};
+INSTANTIATE_TEST_SUITE_P(Seconds, OneMisdatedDeclaration, testing::Values(-10, 9, 18));
+
+TEST_P(OneMisdatedDeclaration, SpoilsOnlyItsAuthorsPartOfAnySeal) {
+  Sketch map;
+  map.line({"a", "b", "c", "d", "e", "a", "x", "c"});
+  RogueRun run({map["x"]}, map.scenario(1, R"(
+duration_s: 60
+protocol: {k: 1, max_compromised: 1}
+traffic: {pps_per_router: 0}
+events: [{at_s: 11, cut: [[d, e]], for_s: 2.5}, {at_s: 16, cut: [[d, e]], for_s: 2.5},
+         {at_s: 21, cut: [[d, e]], for_s: 2.5}])"));
+  run.wait(40s);
+  run.act([&](Scene& scene) { scene.broadcast(declaration(scene, {map["x"]}, 0, scene.epoch() + GetParam(), "")); });
+  const Outcome outcome = run.finish();
+  for (const std::string router : {"a", "b", "c"}) {
+    std::map<Epoch, pb::Event> seals;
+    for (const auto& [t, event] : outcome.records().events.at(router)) {
+      EXPECT_TRUE(!scenario::is_seal(event) || seals.emplace(event.epoch(), event).second);
+    }
+    EXPECT_EQ(seals.rbegin()->first - seals.begin()->first + 1, seals.size()) << router << " has left epochs out";
+  }
+  std::set<std::string> left_out;
+  for (const auto& [t, event] : outcome.events("local_seal")) left_out.insert(event.detail());
+  EXPECT_THAT(left_out, testing::ElementsAre("without the records of x"));
+  EXPECT_THAT(disputes_in(outcome), IsEmpty());
+}
+
 // One message, to one neighbour, in the first ten minutes of the mesh.
 TEST(ALiarThatCallsAllEpochsSpent, StopsNoSealingForLong) {
   RogueRun run("m3", {.f = 1, .duration_s = 70, .background_pps = 0});

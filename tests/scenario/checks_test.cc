@@ -322,6 +322,19 @@ TEST_F(Checks, EpochsMayDifferOnlyAcrossAPartition) {
   EXPECT_THAT(broken(), IsEmpty());
 }
 
+TEST_F(Checks, LocalSealsMayDifferOnlyIfTheyLeaveOutOtherSources) {
+  pb::Event* last = nullptr;
+  for (const char* router : {"a", "c"}) {
+    last = &log(router, 50 + limits::kSealWait, "local_seal");
+    last->set_epoch(50);
+    last->set_excluded(std::string("partial-") + router);
+    last->set_detail("without the records of b");
+  }
+  EXPECT_THAT(broken(), ElementsAre("epochs agree"));
+  last->set_detail("without the records of b, d");
+  EXPECT_THAT(broken(), IsEmpty());
+}
+
 // Its last seal agrees with everyone's, and it has lost its disk behind a partition in between.
 TEST_F(Checks, ARouterThatSealsAnEpochTwiceDifferentlyIsNoticed) {
   records.faults = {{40, 60, "partition", {"a"}}, {55, 56, "crash", {"a"}}};

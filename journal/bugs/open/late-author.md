@@ -1,7 +1,7 @@
 # late-author: one key stopped all sealing
 
 **State:** partly fixed; the rest was tried and failed.
-**Known issue:** A seal is one router's word, and one that is marked `partial-` leaves out the records of a deferred source, which routing obeys. So equal seals of that kind do not show that routers agree on that source's verdicts: only `tally agree` does. A record that comes for sealed epochs logs `superseded`, with their range. Until a liar that sends late records is deferred, it can keep routers from sealing for some 50 s.
+**Known issue:** A seal is one router's word, and one that is marked `partial-` leaves out the records of a deferred source, which routing obeys. So equal seals of that kind do not show that routers agree on that source's verdicts: only `tally agree` does. A record that comes for sealed epochs logs `superseded`, with their range. Until a liar that sends late records is deferred, it can keep routers to seals that each makes by itself, for some 50 s.
 
 **How it showed.** No epoch was sealed if a late author broke its session in the same instant, or visited 28 neighbours in turn.
 
@@ -37,3 +37,8 @@ Another read that mend: it excuses less than before and nothing more. It would a
 **The argument, tried.** **A second reader does not agree that this is no fault, so it stays a known issue.** It is no wrong answer: a `partial-` seal says what it lacks, and `tally agree` compares all that is obeyed.
 But promise 4 is about the whole excluded set. While a source is deferred, routers can obey different sets in one epoch, and one attacker can have correct sources left out of the seal.
 Nor is it impossible: signed relays over `f` + 1 rounds would seal those records too. They were put aside for the time that they take, which is no proof.
+
+## The rest of the seal
+
+A late or far-dated record now [spoils only its own source's part](../fixed/post-dated-verdict-stops-seals.md) of a seal, from the first epoch on. The README lists this bug among the wrong seals again, since routers can obey different sets in one epoch.
+What is left is that part itself, and the epochs for which a pardon, a finding or an accusation of a link is late. Signed relays were again not built.

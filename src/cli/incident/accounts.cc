@@ -48,7 +48,8 @@ std::optional<Exhibit> read_exhibit(const fs::path& run_folder, const std::strin
 
 bool is_routine(const Json& event) {
   const std::string kind = event.value("event", "");
-  return kind == "epoch" || kind == "superseded" || kind == "stored" || kind == "announced" || kind == "traced";
+  return kind == "epoch" || kind == "local_seal" || kind == "superseded" || kind == "stored" || kind == "announced" ||
+         kind == "traced";
 }
 
 void Account::add_event(const Json& event) {

@@ -24,7 +24,7 @@ class EventWriter {
   void set_lagging(bool is_lagging);
   void lapses(const verdict::Lapses::Lapsed& before, const verdict::Lapses::Lapsed& now);
   void link(std::string_view event, RouterId neighbor, std::string_view detail);
-  void epoch(Epoch epoch, const std::string& digest, const verdict::Sources& deferred);
+  void seal(std::string_view name, Epoch epoch, const std::string& digest, const verdict::Sources& deferred);
   void superseded(Epoch first, Epoch last, const std::set<std::string>& ids);
   void moved(const Route& from, const Route& to, std::string_view why, bool is_for_load);
   void traced(const Route& route, std::string_view why, std::optional<Duration> waited);

@@ -30,7 +30,8 @@ LogLevel level_of(const pb::Event& logged) {
   if (event == "excluded" || event == "link_down" || event == "circuit_down" || event == "link_blocked" ||
       event == "stalled" || event == "lagging")
     return LogLevel::warn;
-  if (event == "epoch" || event == "stored" || event == "announced" || event == "traced") return LogLevel::debug;
+  if (event == "epoch" || event == "local_seal" || event == "stored" || event == "announced" || event == "traced")
+    return LogLevel::debug;
   return LogLevel::info;
 }
 
@@ -172,7 +173,8 @@ void EventLog::flush() {
 
 EventLog::Entry EventLog::remember(const pb::Event& event) {
   Entry entry{event, unix_time(), {}};
-  if (event.event() == "epoch" || event.event() == "traced") return entry;  // they would soon push out all that matters
+  // They would soon push out all that matters.
+  if (event.event() == "epoch" || event.event() == "local_seal" || event.event() == "traced") return entry;
   if (event.event() == "alarm") ++alarms_;
   const std::lock_guard lock(mutex_);
   if (recent_.size() == kEventsKept) recent_.pop_front();

@@ -1,4 +1,5 @@
-// When this router complains of a source. Agreement depends on none of this: only the sealing going on does.
+// When this router complains of a source. Agreement depends on none of that: only the sealing going on
+// does. And what it seals meanwhile.
 #include "control/ledger/ledger.h"
 
 namespace tallymesh::verdict {
@@ -11,6 +12,18 @@ constexpr Epoch kRenewal = 5 * kOneLapse;        // before complaints end, so th
 
 Complaints Ledger::coming_complaints() const {
   return {records_, excluded_, f(), next_epoch(), next_epoch() + kRenewal};
+}
+
+// A late source says nothing about the others. Two routers that leave out the same sources, among them all that were
+// late at either, hold the same records of the rest. That needs no complaint, so no liar can put it off.
+void Ledger::seal_the_rest(Epoch due) {
+  Sources left_out = late_for(due);
+  if (left_out.contains(Source())) return;  // such a record can replace any source's, and no router can make many
+  left_out.merge(due_complaints_.in_doubt(due, {}));  // their records may be held back somewhere
+  left_out.insert(deferred_.begin(), deferred_.end());
+  if (left_out != std::exchange(rest_lacks_, left_out) || rest_digest_.empty())
+    rest_digest_ = ExcludedSet(records_, f(), due, left_out).digest();
+  listener_.on_sealed_without(due, rest_digest_, left_out);
 }
 
 // Of the open epochs up to `latest`. Late records may spoil them one by one, or come seldom and reach far back.
