@@ -1,6 +1,8 @@
 // A router with an old operator.pub refuses what the latest key vouches for, so it may lack a verdict, and must wait.
 #include <gmock/gmock.h>
 
+#include <numeric>
+
 #include "hostile/missed_conviction.h"
 #include "known_bug.h"
 
@@ -144,6 +146,46 @@ TEST(ARouterThatRefusesHundredsOfOrders, KeepsItsLinksAndCallsNoneLossy) {
   EXPECT_GE(yard.status('d').counters().rejects().at("bad_signature"), 500);
   EXPECT_EQ(yard.status('d').reachable_routers(), 8);
   EXPECT_EQ(yard.status('d').exclusions_size(), 0);
+}
+
+// The shortest way from f to d is by a and e, and a longer one leads round e.
+class ARouterThatCannotCheckAConviction : public testing::Test {
+ protected:
+  std::string way() {
+    const pb::Status status = yard['f'].router.value().status(Router::Detail::kFull);
+    const auto route = std::ranges::find(status.routes(), "d", &pb::RouteEntry::egress);
+    return route == status.routes().end()
+               ? ""
+               : std::accumulate(route->routers().begin(), route->routers().end(), std::string());
+  }
+  void come_back() {
+    yard.wipe("f");
+    give_old_key(yard, "f");
+    ASSERT_FALSE(yard.holds('f', "convicted:e"));
+  }
+
+  Yard yard{"ab bc ca fa fb ae ed bg gh hd"};
+};
+
+TEST_F(ARouterThatCannotCheckAConviction, KeepsOffTheConvictThatItsNeighborsName) {
+  ASSERT_EQ(way(), "faed");
+  convict(yard, 'e');
+  come_back();
+  EXPECT_EQ(way(), "fbghd");
+}
+
+TEST_F(ARouterThatCannotCheckAConviction, KeepsOffNobodyOnTheWordOfFNeighbors) {
+  Yard other("ab bc");
+  convict(other, 'e');
+  pb::Record finding;
+  ASSERT_TRUE(finding.ParseFromString(other['c'].disk.lower_bound("finding/")->second));
+  come_back();
+  yard.say('a', "f", finding);
+  yard.run(1s);
+  EXPECT_EQ(way(), "faed");
+  yard.say('b', "f", finding);
+  yard.run(1s);
+  EXPECT_EQ(way(), "fbghd");
 }
 
 std::string sealers_in_a_site_with_an_old_key(const std::string& links, std::string_view recertified = "") {

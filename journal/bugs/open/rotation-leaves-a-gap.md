@@ -1,7 +1,7 @@
 # rotation-leaves-a-gap: a wiped router refuses a conviction that a rotation has left out
 
 **State:** partly fixed; the rest is impossible.
-**Limit:** A rotation with `--offline` or `--despite-partition` from a backup can leave out a certificate in a conviction's evidence. If no neighbour has a later one for that key which is kept, a router that is new or has lost its disk refuses that conviction. It raises an alarm, and neither seals nor answers, but may send traffic through the convict, until `tally key keep` has mended the list.
+**Limit:** A rotation with `--offline` or `--despite-partition` from a backup can leave out a certificate in a conviction's evidence. If no neighbour has a later one for that key which is kept, a router that is new or has lost its disk refuses that conviction. It raises an alarm, and neither seals nor answers, until `tally key keep` has mended the list.
 
 **How it showed.** Five routers of 0.1.0 convicted x, and a change of cost renewed its certificate. Then came the upgrade, `tally key rotate`, and a wiped disk at a. It called itself `running`, excluded nobody,
 and lost every packet to d, as its way led through x. `tally key keep` and a reload, which the other routers' alarms ask for, changed nothing.
@@ -34,3 +34,14 @@ A second reader checked the changed set-up: its assertions are the same, and the
 It is weaker about steering. To avoid the convict where there is room, on the word of over `f` neighbours, would blame nobody, and the thief's verdict already steers all others. But that would not give the router the verdict.
 A second reader ran the test's case on with the convict started again. The wiped router held the conviction within 2 s, as the convict must show a listed certificate to have a link, and at most 2 of 16,124 packets were missing. So traffic can cross the convict only if the certificate that is left out is another router's, such as a witness's that is off. That was not run.
 The expected failure first asserts the alarm, that nothing is sealed, and that `tally` prints nothing and exits with 3.
+
+## Traffic keeps off the convict
+
+The traffic had become a limit with no proof, and the case that was not run is real: the wiped router kept its route through the convict, whose neighbours refuse such packets.
+Now a router treats another as drained if more than `f` of its neighbours, or all that it has a session with, have sent it a conviction of that router which it refuses. That blames nobody, and ends with those sessions. It serves a router with an old `operator.pub` too.
+
+The old key of a thief can so steer this router only as it already steers a correct neighbour. A liar that withholds the conviction, and so leaves only `f` senders, is the liar of [empty-pair-votes](empty-pair-votes.md).
+
+**Test.** `ARouterThatCannotCheckAConviction.*` fail without that. They refuse the evidence by an old `operator.pub`, which takes the same path as a gap in the list. It was not played on real routers.
+
+**Cost.** Each refused record is parsed once more, where only a sender's first was.

@@ -42,6 +42,7 @@ class History {
   void on_absence();
   // For want of the operator's signature.
   void on_refused(RouterId from, const pb::Record& record) { refusals_.on_refused(from, record); }
+  std::set<RouterId> convicted_elsewhere() const { return refusals_.convicted_elsewhere(); }
   void set_key_retired(bool is_retired) { refusals_.set_key_retired(is_retired); }
   void hear_neighbors();
   // From when it has caught up with its neighbours.

@@ -48,10 +48,28 @@ void Refusals::open(RouterId neighbor) {
 }
 
 void Refusals::on_refused(RouterId from, const pb::Record& message) {
-  const auto record = senders_.contains(from) ? std::nullopt : ledger_.read(message);
+  const auto record = ledger_.read(message);
   if (!record || !would_change_a_verdict(*record, ledger_.records())) return;
-  senders_.insert(from);
-  advertise();
+  if (senders_.insert(from).second) {
+    convicts_[from].clear();
+    advertise();
+  }
+  if (record->verdict == verdict::Verdict::kConvicted && convicts_[from].size() < limits::kHighestF)
+    convicts_[from].emplace(record->parties[0].id, record->parties[0].generation);
+}
+
+// More than f include a correct router, which obeys that conviction. If they are all its neighbours, they have all its
+// traffic anyway.
+std::set<RouterId> Refusals::convicted_elsewhere() const {
+  std::set<RouterId> routers;
+  std::map<std::pair<RouterId, uint32_t>, size_t> words;
+  for (const RouterId sender : senders_) {
+    for (const auto& key : convicts_.at(sender)) {
+      const size_t enough = std::min(ledger_.f() + 1, links_.count_at_least(link::State::kSyncing));
+      if (++words[key] >= enough && !ledger_.excluded().is_dead_key(key.first, key.second)) routers.insert(key.first);
+    }
+  }
+  return routers;
 }
 
 void Refusals::advertise() {

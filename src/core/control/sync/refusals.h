@@ -47,6 +47,9 @@ class Refusals {
   bool has_voucher() const;
   // The neighbours whose records it refuses.
   const std::set<RouterId>& senders() const { return senders_; }
+  // Those that enough neighbours hold convicted, by evidence that is refused here. That is no verdict, but routes
+  // keep off them where they can.
+  std::set<RouterId> convicted_elsewhere() const;
   // The routers that refuse records on their way here.
   const std::vector<RouterId>& blockers() const { return blockers_; }
 
@@ -67,7 +70,8 @@ class Refusals {
   const verdict::LedgerSync& ledger_sync_;
   routing::Flooding& flooding_;
   const routing::Topology& topology_;
-  std::set<RouterId> senders_;  // in their present sessions
+  std::set<RouterId> senders_;                                            // in their present sessions
+  std::map<RouterId, std::set<std::pair<RouterId, uint32_t>>> convicts_;  // by sender, with their generations
   std::vector<RouterId> blockers_;
   std::vector<RouterId> old_blockers_;    // those that may have an old key, if that is a reason to wait
   std::set<RouterId> were_old_blockers_;  // and it has only been cut off from the rest since
