@@ -59,6 +59,7 @@ def with_both(files: Path) -> list[str]:
 class Site:
     port: int
     trust: ssl.SSLContext | None
+    ticket: str = ""  # the last that was earned
 
     def get(self, path: str = "/", login: str = "", method: str = "GET", **headers: str) -> tuple[int, bytes]:
         if login:
@@ -69,6 +70,7 @@ class Site:
             line.request(method, path, headers=headers)
             answer = line.getresponse()
             assert (answer.status == 401) == answer.getheader("WWW-Authenticate", "").startswith("Basic ")
+            self.ticket = answer.getheader("Set-Cookie", self.ticket).partition(";")[0]
             return answer.status, answer.read()
 
 
@@ -136,6 +138,29 @@ def test_guessers_and_idle_clients_do_not_shut_a_user_out(mesh: SmallMesh, files
         assert site.get("/view.json", ANNA)[0] == 200
         assert {guess.result()[0] for guess in guesses} == {401}
         assert [line.recv(1) for line in lines] == [b""] * 4
+
+
+def test_a_login_that_has_passed_lets_no_guess_skip_the_limit(mesh: SmallMesh, files: Path) -> None:
+    """While guesses are turned away, the right password must be too, or that answer would tell the wrong ones."""
+    with serving(mesh, files, with_both(files)[0]) as site, ThreadPoolExecutor(40) as pool:
+        assert site.get("/view.json", ANNA)[0] == 200
+        is_over = threading.Event()
+
+        def guess() -> None:
+            while not is_over.wait(0.01):
+                site.get("/", "anna:wrong")
+
+        guessers = [pool.submit(guess) for _ in range(30)]
+        try:
+            wait_until(lambda: site.get("/view.json", ANNA)[0] == 429)
+            assert {site.get("/view.json", ANNA, Cookie=f"other=1; {site.ticket}")[0] for _ in range(5)} == {200}
+        finally:
+            is_over.set()
+        for guesser in guessers:
+            guesser.result()
+        assert [site.get("/", login, Cookie=site.ticket)[0] for login in ("", "anna:wrong", "bo:wrong")] == [401] * 3
+        (files / "users").write_text(f"anna:{BCRYPT}\n")
+        assert site.get("/", ANNA, Cookie=site.ticket)[0] == 401
 
 
 @contextlib.contextmanager

@@ -9,6 +9,7 @@
 #include <crypt.h>
 #include <openssl/crypto.h>
 
+#include <map>
 #include <regex>
 #include <thread>
 
@@ -77,25 +78,24 @@ bool hashes_to(const std::string& password, const std::string& hash) {
 
 Logins::Logins(std::filesystem::path file) : file_(std::move(file)), salt_(fresh_secret()) { read_users(file_); }
 
-Logins::Outcome Logins::check(const std::string& authorization) {
+Logins::Result Logins::check(const std::string& authorization, const std::string& cookies) {
   const std::string credentials = credentials_in(authorization);
   const size_t colon = credentials.find(':');
-  if (colon == std::string::npos) return Outcome::kRefused;
+  if (colon == std::string::npos) return {Outcome::kRefused};
   const std::string name = credentials.substr(0, colon);
   const auto hashes = read_users(file_);
   // An unknown name costs a hash too, so that the time does not tell which names there are.
   const bool is_user = hashes.contains(name);
   const std::string& hash = is_user ? hashes.at(name) : hashes.begin()->second;
-  const crypto::Secret digest = crypto::sha256(as_bytes(to_hex(salt_) + hash + ":" + credentials));
-  {
-    const std::scoped_lock lock(mutex_);
-    if (const auto known = admitted_.find(name); is_user && known != admitted_.end() && known->second == digest)
-      return Outcome::kAdmitted;
+  const std::string ticket =
+      "tally-login=" + to_hex(crypto::sha256(as_bytes(to_hex(salt_) + hash + ":" + credentials)));
+  for (absl::string_view cookie : absl::StrSplit(cookies, ';')) {
+    cookie = trimmed(cookie);
+    if (is_user && cookie.size() == ticket.size() && CRYPTO_memcmp(cookie.data(), ticket.data(), ticket.size()) == 0)
+      return {Outcome::kAdmitted};
   }
   const Outcome outcome = try_password(credentials.substr(colon + 1), hash, is_user);
-  const std::scoped_lock lock(mutex_);
-  if (outcome == Outcome::kAdmitted) admitted_[name] = digest;
-  return outcome;
+  return {outcome, outcome == Outcome::kAdmitted ? ticket : ""};
 }
 
 Logins::Outcome Logins::try_password(const std::string& password, const std::string& hash, bool is_user) {

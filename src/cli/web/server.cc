@@ -109,8 +109,12 @@ Routing refuse_foreign_hosts(const httplib::Request& request, httplib::Response&
   return refuse(response, 403, "Without a login, this page is served to localhost only.\n");
 }
 
-Routing refuse_strangers(Logins& logins, const httplib::Request& request, httplib::Response& response) try {
-  const Logins::Outcome outcome = logins.check(request.get_header_value("Authorization"));
+Routing refuse_strangers(Logins& logins, bool has_tls, const httplib::Request& request,
+                         httplib::Response& response) try {
+  const auto [outcome, ticket] =
+      logins.check(request.get_header_value("Authorization"), request.get_header_value("Cookie"));
+  if (!ticket.empty())
+    response.set_header("Set-Cookie", ticket + "; HttpOnly; SameSite=Strict" + (has_tls ? "; Secure" : ""));
   if (outcome == Logins::Outcome::kAdmitted) return Routing::Unhandled;
   if (outcome == Logins::Outcome::kBusy) return refuse(response, 429, "Too many logins are tried. Try again.\n");
   response.set_header("WWW-Authenticate", R"(Basic realm="Tallymesh", charset="UTF-8")");
@@ -159,7 +163,8 @@ void serve(incident::Mesh mesh, const ServerOptions& options, const std::functio
   server.set_default_headers(
       {{"Cache-Control", "no-store"}, {"X-Content-Type-Options", "nosniff"}, {"X-Frame-Options", "DENY"}});
   server.set_pre_routing_handler([&](const httplib::Request& request, httplib::Response& response) {
-    return logins ? refuse_strangers(*logins, request, response) : refuse_foreign_hosts(request, response);
+    return logins ? refuse_strangers(*logins, !options.tls_certificate.empty(), request, response)
+                  : refuse_foreign_hosts(request, response);
   });
   // With a charset the library does not compress, which would take it a second a page.
   server.Get("/", [&](const httplib::Request&, httplib::Response& response) {
