@@ -4,6 +4,7 @@
 
 #include "cli/commands.h"
 #include "cli/output.h"
+#include "operator/files.h"
 
 namespace tallymesh::cli {
 namespace {
@@ -44,6 +45,8 @@ int run_program(int argc, char** argv, AddCommands add_commands) {
   } catch (const CLI::ParseError& error) {
     return refuse_arguments(app, error);
   } catch (const std::invalid_argument& error) {
+    return fail(kBadInput, error.what());
+  } catch (const NoPlainFile& error) {
     return fail(kBadInput, error.what());
   } catch (const std::exception& error) {
     return fail(kRunFailed, error.what());

@@ -6,7 +6,6 @@
 
 #include <array>
 #include <cstring>
-#include <system_error>
 
 #include "operator/bad_input.h"
 
@@ -93,6 +92,9 @@ void require_access(const std::filesystem::path& file) {
 }
 
 void write_file(const std::filesystem::path& file, std::string_view contents, WriteOptions options) {
+  if (struct stat found = {}; ::lstat(file.c_str(), &found) == 0 && !S_ISREG(found.st_mode))
+    throw NoPlainFile(EEXIST, std::generic_category(),
+                      "will not replace " + file.string() + ", which is no plain file");
   const auto folder = std::filesystem::absolute(file).parent_path();
   if (options.durable) make_folder(folder);
   put_in_place(write_draft(file, contents, options), file);

@@ -5,6 +5,7 @@
 
 #include <filesystem>
 #include <string>
+#include <system_error>
 #include <utility>
 #include <vector>
 
@@ -48,7 +49,13 @@ struct WriteOptions {
   bool durable = false;  // survives a loss of power once write_file returns
 };
 
-// Makes the folder if need be. A reader sees the old contents or the new, never a part. Throws std::system_error.
+// The name is that of a device, a pipe, a link or a folder.
+struct NoPlainFile : std::system_error {
+  using std::system_error::system_error;
+};
+
+// Makes the folder if need be. A reader sees the old contents or the new, never a part. Throws std::system_error, and
+// replaces nothing but a plain file.
 void write_file(const std::filesystem::path& file, std::string_view contents, WriteOptions options = {});
 
 // A new file for its owner alone. It has no name until it is whole and durable, so a crash leaves no part or copy of
