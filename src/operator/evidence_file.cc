@@ -47,14 +47,8 @@ fs::path save_evidence(const fs::path& folder, const std::string& id, const std:
   return file;
 }
 
-// The first release put a number before the digest.
 void save_pardon_beside_evidence(const fs::path& folder, const std::string& bytes) {
-  const std::string name = digest_of(bytes) + ".pardon";
-  fs::path file = folder / ".pardons" / name;
-  std::error_code absent;
-  for (const fs::path& other : fs::directory_iterator(folder / ".pardons", absent)) {
-    if (other.filename().string().ends_with(name)) file = other;
-  }
+  const fs::path file = folder / ".pardons" / (digest_of(bytes) + ".pardon");
   if (!fs::exists(file) || read_file(file) != bytes) write_file(file, bytes, {.durable = true});
 }
 

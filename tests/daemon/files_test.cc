@@ -89,6 +89,20 @@ TEST(EventLog, WritesEachPieceOfEvidenceOnceItCanThoughNothingElseHappens) {
   EXPECT_EQ(std::distance(fs::directory_iterator(folder / "evidence"), {}), 2);
 }
 
+TEST(EventLog, WritesAPardonOnceForEachFolderHoweverOftenItIsRecorded) {
+  const TempFolder folder;
+  EventLog log(folder / "events.jsonl");
+  pb::Signed pardon;
+  pardon.set_body("a pardon");
+  log.record_pardon(folder / "first", pardon);
+  log.flush();
+  EXPECT_EQ(fs::remove_all(folder / "first/.pardons"), 2);
+  for (const char* name : {"first", "second"}) log.record_pardon(folder / name, pardon);
+  log.flush();
+  EXPECT_FALSE(fs::exists(folder / "first/.pardons"));
+  EXPECT_FALSE(fs::is_empty(folder / "second/.pardons"));
+}
+
 TEST(EvidenceFile, IsNeverOverwrittenAndNeverDoubled) {
   const TempFolder folder;
   pb::Evidence first;

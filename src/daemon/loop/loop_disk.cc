@@ -60,10 +60,10 @@ void Daemon::Loop::log(const pb::Event& event) {
 void Daemon::Loop::save_new_evidence() {
   events_->hand_over();
   const bool shares_disk = config_.batch > 0us && !underlay_;  // a crowded lab, whose wires are not the kernel's
+  if (std::ranges::any_of(unsaved_evidence_, [](const auto& id) { return id.starts_with("pardon:"); })) save_pardons();
   for (const std::string& id : std::exchange(unsaved_evidence_, {})) {
     if (const auto evidence = router_->evidence(id))
       events_->record_evidence(config_.evidence_dir, id, *evidence, shares_disk);
-    if (id.starts_with("pardon:")) save_pardons();
   }
 }
 

@@ -109,11 +109,12 @@ void EventLog::record_evidence(const std::filesystem::path& folder, const std::s
 }
 
 void EventLog::save_what_was_put_off() {
-  for (const EvidenceFile& file : std::exchange(put_off_, {})) save_or_keep(file);
+  for (const EvidenceFile& file : std::exchange(put_off_, {})) save_or_keep(file, Steady::now());
 }
 
 void EventLog::record_pardon(const std::filesystem::path& folder, const pb::Signed& pardon) {
-  record_file({folder, "", pardon.SerializeAsString()});
+  std::string bytes = pardon.SerializeAsString();
+  if (pardons_.emplace(bytes, folder).second) record_file({folder, "", std::move(bytes)});
 }
 
 void EventLog::EvidenceFile::save() const {
@@ -122,11 +123,12 @@ void EventLog::EvidenceFile::save() const {
 }
 
 void EventLog::record_file(EvidenceFile file) {
-  asio::post(writer_, [this, file = std::move(file)] { save_or_keep(file); });  // however long the backlog is
+  // However long the backlog is.
+  asio::post(writer_, [this, file = std::move(file), due = Steady::now()] { save_or_keep(file, due); });
 }
 
-void EventLog::save_or_keep(const EvidenceFile& file) {
-  run([&] {
+void EventLog::save_or_keep(const EvidenceFile& file, Time due) {
+  run(due, [&] {
     try {
       file.save();
     } catch (const std::exception&) {
@@ -162,7 +164,7 @@ void EventLog::retry_evidence_later() {
 }
 
 bool EventLog::failing() const {
-  return failing_ || has_unsaved_ || busy_since_.load() < std::chrono::steady_clock::now() - kLongestLogWrite;
+  return failing_ || has_unsaved_ || busy_since_.load() < Steady::now() - kLongestLogWrite;
 }
 
 void EventLog::flush() {
@@ -190,14 +192,14 @@ void EventLog::in_background(std::function<void()> work, size_t weight) {
     return;
   }
   backlog_ += weight;
-  asio::post(writer_, [this, weight, work = std::move(work)] {
-    run(work);
+  asio::post(writer_, [this, weight, work = std::move(work), due = Steady::now()] {
+    run(due, work);
     backlog_ -= weight;
   });
 }
 
-void EventLog::run(const std::function<void()>& work) {
-  busy_since_ = std::chrono::steady_clock::now();
+void EventLog::run(Time due, const std::function<void()>& work) {
+  busy_since_ = due;
   try {
     work();
   } catch (const std::exception& error) {

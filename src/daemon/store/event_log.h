@@ -7,6 +7,7 @@
 #include <asio/thread_pool.hpp>
 #include <deque>
 #include <mutex>
+#include <set>
 #include <span>
 
 #include "base/types.h"
@@ -34,7 +35,7 @@ class EventLog {
   // written is tried again every second.
   void record_evidence(const std::filesystem::path& folder, const std::string& id, const pb::Evidence& evidence,
                        bool shares_disk = false);
-  void record_pardon(const std::filesystem::path& folder, const pb::Signed& pardon);  // likewise
+  void record_pardon(const std::filesystem::path& folder, const pb::Signed& pardon);  // likewise, and only once
   void send_unsaved_evidence_to(const std::filesystem::path& folder);
 
   // Waits until all that was recorded is written.
@@ -44,11 +45,12 @@ class EventLog {
   Json since(uint64_t cursor) const;
 
   uint64_t alarms() const { return alarms_; }
-  // Whether a write has failed, or has been under way for 2 s.
+  // Whether a write has failed, or is 2 s late.
   bool failing() const;
 
  private:
-  using Time = std::chrono::steady_clock::time_point;
+  using Steady = std::chrono::steady_clock;
+  using Time = Steady::time_point;
 
   struct Entry {
     pb::Event event;
@@ -74,9 +76,9 @@ class EventLog {
   void write(std::span<const Entry> entries);
   void append(const std::string& lines);
   void raise_alarm(const std::string& detail);
-  void run(const std::function<void()>& work);
+  void run(Time due, const std::function<void()>& work);
   void record_file(EvidenceFile file);
-  void save_or_keep(const EvidenceFile& file);
+  void save_or_keep(const EvidenceFile& file, Time due);
   void save_what_was_put_off();
   void retry_evidence_later();
 
@@ -85,6 +87,7 @@ class EventLog {
   bool is_file_outdated_ = false;
   std::string boot_;
   std::vector<Entry> gathered_;
+  std::set<std::pair<std::string, std::filesystem::path>> pardons_;  // that were recorded, with their folders
   std::vector<EvidenceFile> unsaved_;
   std::vector<EvidenceFile> put_off_;
 
