@@ -37,6 +37,6 @@ One file is cheapest, but the spare copies protect against the loss of a whole f
 
 ## What it costs
 
-- On a file system that moves the blocks that it changes, such as Btrfs, only the second file is durable at once. Damage to that file together with a loss of power can there cost the last seconds' verdicts, which neighbours supply again.
+- On a file system that moves the blocks that it changes, such as Btrfs, only the second file was durable at once. So anywhere but on ext4 [both are now synced](../bugs/fixed/journal-on-btrfs.md).
 - After a crash, `store.db` alone is up to 4 s behind. An earlier release says that it has lost commits, and catches up. It finds all blame [among the spare copies](../bugs/fixed/way-back-loses-a-conviction.md).
 - A fold of the journal with the pulse takes as many syncs as emptying the log did.

@@ -53,8 +53,16 @@ TEST_F(AStoresJournal, TakesAVerdictWithOneSync) {
     store.write(2, "aside/note", "1");
   });
   store.await_records(1h);
-  EXPECT_EQ(syncs_counted() - syncs, 1);
+  EXPECT_EQ(syncs_counted() - syncs, Journal::writes_in_place(folder_.path()) ? 1 : 2);
   EXPECT_THAT(after_crash().entries, testing::IsSupersetOf(Entries{{"finding/1.1/x", "1"}, {"aside/note", "1"}}));
+}
+
+TEST_F(AStoresJournal, SyncsBothFilesWhereBlocksMayMove) {
+  const TempFolder not_ext4("/dev/shm");
+  Journal journal(not_ext4 / "store.db");
+  const uint64_t syncs = syncs_counted();
+  journal.append(Journal::blocks_of({1, 1}, {{"finding/1.1/x", "1"}}));
+  EXPECT_EQ(syncs_counted() - syncs, 2);
 }
 
 TEST_F(AStoresJournal, GivesAStartAllItsChangesAndItsLastCommit) {
@@ -171,12 +179,25 @@ TEST_F(AStoresJournal, IsNotNeededAfterAStop) {
   EXPECT_TRUE(Database(backup.path()).entries() == all);
 }
 
-TEST_F(AStoresJournal, BringsNothingIntoAStoreThatWasDeleted) {
+TEST_F(AStoresJournal, AndTheSpareCopiesEachKeepBlameFromAStoreThatIsMissingAndThatIsDamage) {
   write_some_ahead();
-  const Found found = after_crash([](const auto& copy) {
+  using Names = std::vector<std::string>;
+  for (const Names& also : {Names{}, Names{"commits"}, Names{"store.db-ahead-1", "store.db-ahead-2"}}) {
+    const TempFolder copy;
+    std::filesystem::copy(folder_.path(), copy.path());
     for (const auto* name : {"store.db", "store.db-wal"}) std::filesystem::remove(copy / name);
-  });
-  EXPECT_THAT(found.entries, testing::IsEmpty());
+    for (const std::string& name : also) std::filesystem::remove(copy / name);
+    const Entries blame{{"accusation/1.1/2.1", "earlier"}, {"finding/1.1/x", std::string(9000, 'B')}};
+    {
+      Database started(copy.path());
+      EXPECT_NE(started.damage(), "");
+      EXPECT_EQ(started.progress().run, 0) << "so no mark proves it whole";
+      started.write({});
+    }
+    const Database again(copy.path());
+    EXPECT_TRUE(again.entries() == blame);
+    EXPECT_EQ(again.damage(), "");
+  }
 }
 
 TEST_F(AStoresJournal, RefusesWhatDoesNotFitUntilSqliteHasTheRest) {

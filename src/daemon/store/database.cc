@@ -152,13 +152,10 @@ void Database::read_or_salvage() {
     salvage(has_bad_blocks ? copy : file_);
   }
   for (const auto* suffix : {"", "-wal"}) fs::remove(with_suffix(copy, suffix));
-  if (fs::exists(file_)) {
-    replay_journal();
-    if (damage_.empty() && progress_.is_behind(count_.read().value_or(progress_.commits))) damage_ = kLostCommits;
-    take_spares();
-  } else {
-    for (const auto* suffix : Journal::kSuffixes) fs::remove(with_suffix(file_, suffix));
-  }
+  if (!fs::exists(file_) && count_.read().value_or(0) != 0) damage_ = "store.db is missing";
+  replay_journal();
+  if (damage_.empty() && progress_.is_behind(count_.read().value_or(progress_.commits))) damage_ = kLostCommits;
+  take_spares();
   if (!damage_.empty()) progress_ = {};
 }
 

@@ -1,7 +1,9 @@
 #include "daemon/store/journal.h"
 
 #include <fcntl.h>
+#include <linux/magic.h>
 #include <sys/stat.h>
+#include <sys/statfs.h>
 
 #include <algorithm>
 
@@ -54,6 +56,11 @@ void sync_journal(const Descriptor& file) {
 
 }  // namespace
 
+bool Journal::writes_in_place(const std::filesystem::path& path) {
+  struct statfs status = {};
+  return ::statfs(path.c_str(), &status) == 0 && status.f_type == EXT4_SUPER_MAGIC;
+}
+
 // The size of the body, the body and its checksum.
 std::string Journal::blocks_of(Progress progress, const Entries& changes) {
   Buffer body;
@@ -98,6 +105,7 @@ Journal::Journal(const std::filesystem::path& database) {
     checked(::fstat(file.descriptor.get(), &status), what);
     file.inode = status.st_ino;
   }
+  is_in_place_ = writes_in_place(database);
   sync_folder(database.parent_path());
   count_sync();
 }
@@ -112,7 +120,7 @@ bool Journal::has_same_files() const {
 bool Journal::has_room_for(std::string_view blocks) const { return end_ + blocks.size() <= kBytes; }
 
 // The sync makes the second file durable. It also flushes the disk's cache, which has the first file's blocks by then.
-// Only where a file system moves the blocks that it changes, as Btrfs does, must those wait for its next commit.
+// That is enough only if they lie where they did: Btrfs and ZFS move what they change, and XFS what a backup shares.
 void Journal::append(std::string_view blocks) {
   const auto write_out = [&](const File& file, unsigned flags) {
     checked(::sync_file_range(file.descriptor.get(), 0, 0, flags), "write out the store's journal");
@@ -122,6 +130,7 @@ void Journal::append(std::string_view blocks) {
     write_out(file, SYNC_FILE_RANGE_WRITE);
   }
   write_out(files_.front(), SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER);
+  if (!is_in_place_) sync_journal(files_.front().descriptor);
   sync_journal(files_.back().descriptor);
   end_ += blocks.size();
 }

@@ -29,6 +29,9 @@ class Journal {
   // Those that are whole in any of these files' contents and later than `base`, in order.
   static std::vector<Commit> commits_after(Progress base, std::span<const std::string> files);
 
+  // Whether that file system is known to. On any other, a commit takes two syncs.
+  static bool writes_in_place(const std::filesystem::path& path);
+
   // Empties the files, so SQLite must have all that they held. Throws std::system_error.
   explicit Journal(const std::filesystem::path& database);
 
@@ -49,6 +52,7 @@ class Journal {
 
   std::array<File, kSuffixes.size()> files_;
   size_t end_ = 0;
+  bool is_in_place_ = false;
 };
 
 }  // namespace tallymesh
