@@ -222,6 +222,29 @@ TEST(ABox, CanNeitherHideItsLossNorFeignAnyByReplays) {
   EXPECT_EQ(lost_in(way.rounds), way.probes_dropped);
 }
 
+TEST(ABox, ThatDropsEveryProbeHasLostThemAllThoughItReplaysOpenings) {
+  for (const bool replays : {false, true}) {
+    ProbedWay way(0, Layout::kTwoByTwo, kThinBps);
+    std::vector<Buffer> openings;
+    size_t replayed = 0;
+    way.on_wire = [&](size_t to, Buffer& datagram) {
+      if (to == 1 && datagram[wire::LinkProbe::kKindAt] == static_cast<uint8_t>(wire::LinkProbe::Kind::kOpen))
+        openings.push_back(datagram);
+    };
+    way.run(15min);
+    way.drops = [](const Passing&) { return true; };
+    way.drops_only_probes = true;
+    for (int second = 0; second < 100; ++second) {
+      for (int n = 0; replays && n < 3; ++n) way.deliver(1, openings.at(replayed++ % openings.size()));
+      way.run(1s);
+    }
+    way.drops = [](const Passing&) { return false; };
+    way.run(15s);
+    EXPECT_EQ(way.sender().void_rounds(), 0) << replays;
+    EXPECT_EQ(lost_in(way.rounds), way.probes_dropped) << replays;
+  }
+}
+
 TEST(ABox, ThatAltersAProbeHasLostIt) {
   ProbedWay way(0, Layout::kTwoByTwo, kThinBps);
   way.on_wire = [](size_t, Buffer& datagram) { datagram[datagram.size() / 2] ^= datagram.size() > 1000 ? 1 : 0; };

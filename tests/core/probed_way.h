@@ -86,6 +86,7 @@ class ProbedWay {
   std::function<bool(const Passing&)> drops = [](const Passing&) { return false; };
   std::function<bool(size_t stage, size_t box)> answers = [](size_t, size_t) { return true; };  // once a second
   std::function<void(size_t to, Buffer& datagram)> on_wire = [](size_t, Buffer&) {};
+  bool drops_only_probes = false;
   uint64_t receivers_own_losses = 0;
   uint64_t probes_dropped = 0;
   uint64_t bytes_sent = 0;    // by the first end
@@ -131,8 +132,9 @@ class ProbedWay {
     for (size_t stage = 0; from == 0 && stage < 2; ++stage) {
       const size_t box = box_on(path, stage);
       if (envelope.hop_limit == stage + 1) return answer(stage, box, envelope.port, address_on(path, stage));
-      if (!drops({stage, box, datagram.size(), envelope.dscp})) continue;
-      probes_dropped += datagram[wire::LinkProbe::kKindAt] == static_cast<uint8_t>(wire::LinkProbe::Kind::kProbe);
+      const bool is_probe = datagram[wire::LinkProbe::kKindAt] == static_cast<uint8_t>(wire::LinkProbe::Kind::kProbe);
+      if ((drops_only_probes && !is_probe) || !drops({stage, box, datagram.size(), envelope.dscp})) continue;
+      probes_dropped += is_probe;
       return;
     }
     on_wire(1 - from, datagram);

@@ -5,7 +5,9 @@
 namespace tallymesh::probe {
 namespace {
 
-constexpr size_t kRoundsRemembered = 8;
+// All that `openings_` admits in 14 s, replays too. By then a round's sender has asked for its counts three times.
+constexpr size_t kNewRounds = 64;
+constexpr size_t kOldRounds = 8;
 
 }  // namespace
 
@@ -16,13 +18,14 @@ void Receiver::on_word(Instant now, MeshTime time, const wire::LinkProbe& word) 
   if (word.kind == kSent) on_sent(now, time, word);
 }
 
-// No probe follows an opening that was replayed, so such a round makes room first.
+// No probe follows an opening that was replayed, so such a round makes room first. But a new one may have lost all.
 void Receiver::on_open(uint64_t opening) {
   if (std::ranges::count(rounds_, opening, &Opened::opening) == 0) {
-    if (rounds_.size() == kRoundsRemembered) {
-      auto spare =
-          std::ranges::find_if(rounds_, [&](const Opened& one) { return counts_.arrived(one.ticket).empty(); });
-      if (spare == rounds_.end()) spare = rounds_.begin();
+    if (rounds_.size() == kOldRounds + kNewRounds) {
+      const auto first_new = rounds_.begin() + kOldRounds;
+      auto spare = std::find_if(rounds_.begin(), first_new,
+                                [&](const Opened& one) { return counts_.arrived(one.ticket).empty(); });
+      if (spare == first_new) spare = rounds_.begin();
       counts_.close(spare->ticket);
       rounds_.erase(spare);
     }
