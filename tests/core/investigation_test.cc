@@ -274,6 +274,38 @@ TEST_F(AnInvestigation, PlacesTheLossOfOnlyTheCustomerWhosePacketWasTraced) {
   EXPECT_TRUE((std::get<Harm>(rows[1]).found_at | std::get<Harm>(rows[1]).proven_at).none());
 }
 
+// Of ten packets, two are missing. One of those was sent again by another way.
+TEST(WhoWasHurt, HasNoPacketAsDroppedThatWasRepeated) {
+  struct Unheeded final : count::Observer {
+    void on_outcomes(const Route&, std::span<const count::Outcome>) override {}
+    void on_report(const Route&, std::span<const wire::Note>) override {}
+  } observer;
+  for (const bool has_link_failed : {false, true}) {
+    Chain chain(3);
+    Investigation& investigation = chain[0].auditor.investigation;
+    investigation.on_damage(chain.whole(), {Kind::kAltered, {CustomerId{8}}});  // so the route's harm is told
+    count::SentRuns runs(chain[0].context, observer, investigation);
+    chain[2].tallies.egress.set_sender([&](Bytes report) { runs.on_report(wire::Report::skim(report).value()); });
+    std::vector<Buffer> frames(10);
+    for (Buffer& frame : frames) {
+      runs.stamp(frame, chain.whole(), {CustomerId{7}});
+      frame.resize(100);
+    }
+    const wire::RouteHeader repeated = wire::RouteHeader::parse(frames[4]).value();
+    runs.on_repeated(repeated.run, repeated.sequence, repeated.sequence);
+    chain.wait(Chain::kStep);
+    if (has_link_failed) chain.advertise(1, false);
+    frames.erase(frames.begin() + 4, frames.begin() + 6);
+    for (const Buffer& frame : frames) chain[2].tallies.egress.on_packet(wire::Packet::parse(frame).value(), 0s);
+    auto rows = investigation.worst_harm(10);
+    std::erase_if(rows, [](const auto& row) { return std::get<CustomerId>(row) != CustomerId{7}; });
+    ASSERT_THAT(rows, SizeIs(1));
+    const Harm& harm = std::get<Harm>(rows[0]);
+    EXPECT_EQ(harm.cause, has_link_failed ? count::Cause::kLinkFailure : count::Cause::kUnexplained);
+    EXPECT_EQ(std::pair(harm.packets[0], harm.unreported), std::pair(uint64_t{1}, uint64_t{1}));
+  }
+}
+
 TEST_F(AnInvestigation, PlacesNoLossFromBeforeAPause) {
   investigation_.on_write_off(chain_.whole(), {CustomerId{7}, {}, count::Cause::kUnexplained, /*is_reported=*/true});
   investigation_.on_write_off(chain_.whole(), {CustomerId{7}, {}, count::Cause::kUnexplained, /*is_reported=*/false});

@@ -64,6 +64,7 @@ struct Damage {
   bool was_called_altered = false;  // but the real one has come since
   bool is_reported = true;          // else it is missing only in that no report on it came
   bool is_lone = false;             // the packets on both sides of it have arrived, and no queue owns up to it
+  bool is_repeated = false;         // so it may have arrived by another way
 };
 
 enum class Cause : uint8_t { kUnexplained, kForgery, kLinkFailure, kOverflow };

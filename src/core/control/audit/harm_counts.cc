@@ -86,9 +86,10 @@ void HarmCounts::on_damage(const Route& route, const count::Damage& damage) {
   const count::Sender& sender = damage.sender;
   if (sender.is_copy || sender.customer == kAllCustomers) return;
   const Cause cause = damage.kind == DamageKind::kDropped ? Cause::kUnexplained : Cause::kForgery;
-  Harm* harm = count_on(route, {sender.customer, cause}, sender.bucket, room_for(damage.is_reported));
+  const bool is_known = damage.is_reported && !(damage.is_repeated && damage.kind == DamageKind::kDropped);
+  Harm* harm = count_on(route, {sender.customer, cause}, sender.bucket, room_for(is_known));
   if (!harm) return;
-  (damage.is_reported ? packets_of(*harm, damage.kind) : harm->unreported) += damage.count;
+  (is_known ? packets_of(*harm, damage.kind) : harm->unreported) += damage.count;
   uint64_t& altered = packets_of(*harm, DamageKind::kAltered);
   if (damage.was_called_altered && altered > 0) --altered;
   place_forgery(route, *harm);

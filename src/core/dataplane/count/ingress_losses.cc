@@ -26,15 +26,18 @@ void SentRuns::on_repeated(wire::RunId run, uint32_t first, uint32_t last) {
   repeated.close_narrowest_gaps(kMostRanges);
 }
 
-// A packet that was repeated may have arrived by the other way.
+// Such a packet may have arrived by the other way, so neither book may call it lost.
+bool SentRuns::is_repeated(const Run& run, uint32_t sequence) const {
+  const auto repeated = repeated_.find(run.id);
+  return repeated != repeated_.end() && repeated->second.contains(sequence);
+}
+
 void SentRuns::count_loss(Run& run, uint32_t sequence, pb::Loss::Cause cause, std::optional<size_t> hop,
                           bool is_reported) {
   const Sent& sent = run[sequence];
   if (sent.is_copy || sent.holds_resends) return;
-  if (const auto repeated = repeated_.find(run.id); repeated != repeated_.end())
-    is_reported &= !repeated->second.contains(sequence);
   const std::span<const RouterId> route = run.route;
-  losses_.add(sent.customer, cause, hop ? route.subspan(*hop, 2) : route, is_reported);
+  losses_.add(sent.customer, cause, hop ? route.subspan(*hop, 2) : route, is_reported && !is_repeated(run, sequence));
 }
 
 void SentRuns::count_loss_with_route(Run& run, uint32_t sequence, bool is_reported) {

@@ -141,6 +141,7 @@ class SentRuns {
   void weigh_order(const Run& run, const wire::Anomalies& anomalies, std::span<const wire::Note> notes);
   Ranges take_unvouched(const Run& run, std::span<wire::Note> notes) const;
   void settle_missing(Run& run, const Damage& loss);
+  bool is_repeated(const Run& run, uint32_t sequence) const;
   void count_loss(Run& run, uint32_t sequence, pb::Loss::Cause cause, std::optional<size_t> hop, bool is_reported);
   void count_loss_with_route(Run& run, uint32_t sequence, bool is_reported);
   void count_abandoned(Run& run);
