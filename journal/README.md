@@ -194,7 +194,8 @@ Speed: [where-the-time-goes](runs/where-the-time-goes.md), [collapse](decisions/
 | [planned-work.md](decisions/planned-work.md) | When a drained failure is free, and signed orders outside the ledger | Stands |
 | [customer-counts.md](decisions/customer-counts.md) | Each customer's loss, and `tally explain` with thousands of verdicts | Stands |
 | [counts-that-last.md](decisions/counts-that-last.md) | How customers' counts are stored, dated and known to be whole | Stands |
-| [copies-at-neighbors.md](decisions/copies-at-neighbors.md) | How counts and the record of harm outlast a router's disk | Stands |
+| [copies-at-neighbors.md](decisions/copies-at-neighbors.md) | How counts and the record of harm outlast a router's disk | Stands. Its note of progress was replaced by the next |
+| [counts-that-check-themselves.md](decisions/counts-that-check-themselves.md) | Any file can be put back: an owner for counts, and a note of progress that lists what it rests on | Stands |
 | [busy-or-not.md](decisions/busy-or-not.md) | Telling a busy router from one that only says so, and a restart that keeps its routes | Stands |
 | [stored-effects.md](decisions/stored-effects.md) | An order's effect follows from what is stored; checksums; a synced spare copy of blame | Stands |
 | [testers-passes.md](runs/testers-passes.md) | What independent testers found in each pass, and what the fixes cost | Stands |

@@ -40,6 +40,7 @@ struct IngressAnswer {
   pb::CustomerCounts counts;
   Figures figures;
   double kept_from = 0;
+  bool begins_late = false;  // after the time asked for
   bool has_gaps = false;
   std::vector<std::pair<double, double>> gaps;
   bool has_customer = true;
@@ -61,10 +62,10 @@ struct IngressAnswer {
     figures = {};
     figures.add(counts);
   }
-  bool lacks_some(double since) const { return has_gaps || kept_from > since; }
-  bool has_news(double since) const {
+  bool lacks_some() const { return has_gaps || begins_late; }
+  bool has_news() const {
     return figures.sent > 0 || !counts.losses().empty() || figures.unread > 0 || figures.undelivered > 0 ||
-           lacks_some(since);
+           lacks_some();
   }
 };
 
@@ -79,6 +80,7 @@ struct CustomerReport {
 
 IngressAnswer answer_in(const std::string& router, const Json& reply) {
   IngressAnswer answer{.router = router, .kept_from = reply.at("kept_from"), .has_gaps = reply.at("has_gaps")};
+  answer.begins_late = answer.kept_from > reply.at("since").get<double>();
   answer.gaps = reply.value("gaps", answer.gaps);
   answer.has_customer = reply.value("has_customer", true);
   answer.nested = reply.value("nested", answer.nested);
@@ -101,6 +103,7 @@ void keep_to_itself(pb::Loss& loss, const incident::Contact& ingress) {
 Json ask_ingress(Json request, const incident::Contact& router) {
   request["now"] = unix_time();  // its turn may come late, which must not pass for a wrong clock
   Json reply = router.client.call(request);
+  if (!reply.contains("since")) reply["since"] = request.at("since");
   pb::CustomerCounts counts = answer_in(router.name, reply).counts;  // so that nonsense costs only this answer
   for (pb::Loss& loss : *counts.mutable_losses()) keep_to_itself(loss, router);
   reply.update(to_json(counts));
@@ -125,7 +128,7 @@ void add_what_egresses_told(CustomerReport& report, const std::vector<IngressAns
   std::map<std::string, uint64_t> still_counted;
   for (const IngressAnswer& one : answers) {
     const bool may_mistake = !one.has_customer && one.counts.undelivered_of_others() > 0;
-    const uint64_t kept = one.lacks_some(report.since) ? one.dropped_as_egress() : UINT64_MAX;
+    const uint64_t kept = one.lacks_some() ? one.dropped_as_egress() : UINT64_MAX;
     still_counted[one.router] = may_mistake ? one.counts.undelivered() : kept;
   }
   for (const IngressAnswer& ingress : answers) {
@@ -153,10 +156,10 @@ void add_answers(CustomerReport& report, const Heard& heard) {
     report.total.add(answer.counts);
     if (!answer.has_customer && !droppers.contains(answer.router)) {  // its gaps can hide nothing of this customer's
       answer.kept_from = 0;
-      answer.has_gaps = false;
+      answer.begins_late = answer.has_gaps = false;
       answer.gaps.clear();
     }
-    if (answer.has_news(report.since)) report.ingresses.push_back(std::move(answer));
+    if (answer.has_news()) report.ingresses.push_back(std::move(answer));
   }
   std::ranges::stable_sort(report.ingresses, std::greater(), [](const IngressAnswer& one) { return one.figures.sent; });
   report.heard = heard.follow_ups.size();
@@ -225,7 +228,7 @@ void print_sources(const CustomerReport& report) {
   incident::Names with_gaps;
   for (const IngressAnswer& one : report.ingresses) {
     sources.push_back(one.router);
-    if (one.kept_from > report.since) {
+    if (one.begins_late) {
       late.push_back(
           fmt::format("{} before {}{}", one.router, date_text(one.kept_from),
                       one.is_named_later ? " of the prefixes that it then gave this name (see `other`)" : ""));
@@ -346,8 +349,8 @@ void answer_complaint(const Complaint& complaint, const Question& question) {
                     .follow_up = std::bind_front(ask_ingress, request)};
   question.answer(needs, [&](Heard& heard) {
     add_answers(report, heard);
-    const auto lacks_some = [&](const IngressAnswer& one) { return one.lacks_some(report.since); };
-    if (report.total.is_empty()) heard.coverage.set_empty(std::ranges::any_of(report.ingresses, lacks_some));
+    if (report.total.is_empty())
+      heard.coverage.set_empty(std::ranges::any_of(report.ingresses, &IngressAnswer::lacks_some));
     return Reply{report_json(complaint.customer, report), std::bind_front(print_report, complaint.customer, report)};
   });
 }

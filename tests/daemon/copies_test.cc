@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include <deque>
+#include <random>
 
 #include "daemon/customers/copy_owner.h"
 #include "daemon/customers/copy_shelf.h"
@@ -17,6 +18,7 @@ using testing::IsEmpty;
 using HoldersAnswer = pb::CopyMessage::Answer;
 
 constexpr RouterId kCopysOwner{9};
+constexpr uint32_t kOwnersDigest = 9;
 constexpr std::array kHolders{RouterId{0}, RouterId{1}, RouterId{2}};
 
 Customer customer_at(const std::string& name, const std::string& prefix) {
@@ -57,7 +59,7 @@ class ACopy : public testing::Test {
 
   void start() {
     make_folder(disk);
-    files.emplace(disk, most_bytes, customers);
+    files.emplace(disk, most_bytes, customers, kOwnersDigest);
     const auto send = [this](RouterId to, const pb::CopyMessage& request) { requests.emplace_back(to, request); };
     const auto adopt = [this](const std::vector<pb::Harm>& some) {
       std::ranges::copy(some, std::back_inserter(harm_back));
@@ -80,6 +82,7 @@ class ACopy : public testing::Test {
       pb::CopyMessage reply;
       reply.set_number(request.number());
       *reply.mutable_answer() = shelves.at(holder).serve(now, kCopysOwner, request.request()).value();
+      pages_fetched += !reply.answer().page().empty();
       if (lie) lie(*reply.mutable_answer());
       owner->on_answer(now, holder, reply);
     }
@@ -112,6 +115,7 @@ class ACopy : public testing::Test {
   std::vector<pb::Harm> harm, harm_back;
   size_t liars = 1;
   size_t bytes_sent = 0;
+  size_t pages_fetched = 0;
 };
 
 TEST_F(ACopy, GivesBackAllButWhatWasCountedSinceItLeftAndNamesThatGap) {
@@ -311,7 +315,8 @@ TEST_F(ACopy, IsSentOnlyWhatIsNewAlsoAfterARestart) {
   start();
   a_minute_passes();
   EXPECT_LT(bytes_sent, 2 * 1000);
-  EXPECT_THAT(harm_back, IsEmpty());
+  EXPECT_EQ(pages_fetched, 0);
+  EXPECT_EQ(std::exchange(harm_back, {}).size(), harm.size()) << "from its own disk, as the store may be an older one";
   lose_disk();
   EXPECT_THAT(harm_back, testing::Not(IsEmpty()));
 }
@@ -360,6 +365,150 @@ TEST_F(ACopy, OfManyPagesComesBackWhole) {
   EXPECT_EQ(sent(), 100 * 100);
   EXPECT_THAT(files->read("acme", 0, 2000).gaps, IsEmpty());
 }
+
+TEST_F(ACopy, HoldsAMinuteOfMoreCustomersThanFitIntoAPageAndMissesAnyPartOfIt) {
+  for (const double from : {1000, 1010}) count(from, 100'000);
+  count(1020);
+  lose_disk();
+  const auto sent_by = [&](const char* customer) { return files->read(customer, 0, 1030).sum.sent(0).packets(); };
+  EXPECT_EQ(sent(), 300);
+  EXPECT_EQ(sent_by("customer-100000"), ten_seconds_from(1000, 100'000).sent(100'000).packets() +
+                                            ten_seconds_from(1010, 100'000).sent(100'000).packets());
+  EXPECT_THAT(files->read("acme", 0, 1030).gaps, IsEmpty());
+
+  const TempFolder torn;
+  CustomerFiles own(torn.path());
+  for (const double from : {1000, 1010}) ASSERT_TRUE(own.append(ten_seconds_from(from, from == 1010 ? 30'000 : 0)));
+  const auto file = files_named(torn.path(), "", ".counts").at(0);
+  std::filesystem::resize_file(file, std::filesystem::file_size(file) - 3);
+  EXPECT_THAT(own.read("acme", 0, 1020).gaps, ElementsAre(std::pair(1010.0, 1020.0)));
+}
+
+TEST_F(ACopy, OfLargeRecordsThatOutgrowsItsRoomKeepsTheLatest) {
+  most_bytes = 64 << 10;
+  start();
+  for (int minute = 0; minute < 50; ++minute) count(60 * minute, 100);
+  lose_disk();
+  EXPECT_EQ(sent(60 * 30), 2000);
+}
+
+TEST_F(ACopy, TellsAnOlderDiskOfNoNewName) {
+  count(1000);
+  std::filesystem::copy(disk, folder / "backup");
+  count(1010);
+  std::filesystem::remove_all(disk);
+  std::filesystem::copy(folder / "backup", disk);
+  customers.push_back(customer_at("bank", "10.1.8.0/24"));
+  start();
+  EXPECT_EQ(sent(), 200);
+  EXPECT_EQ(files->read("acme", 0, 1e9).named_from, 0);
+}
+
+TEST_F(ACopy, OfNewCountsGoesOnToAHolderThatKeepsLosingItAndAnotherGetsAll) {
+  count(1000);
+  for (const double from : {1010, 1020, 1030, 1040}) {
+    empty_shelf(kHolders[0]);
+    count(from);
+  }
+  count(1050);
+  silent = {kHolders[0], kHolders[1]};
+  lose_disk();
+  EXPECT_EQ(sent(), 600);
+  silent = {kHolders[1], kHolders[2]};
+  lose_disk();
+  EXPECT_EQ(sent(1050), 100);
+}
+
+TEST_F(ACopy, GoesOnAfterARequestWasDropped) {
+  silent = {kHolders.begin(), kHolders.end()};
+  count(1000);
+  silent.erase(kHolders[0]);
+  a_minute_passes();
+  lose_disk();
+  EXPECT_EQ(sent(), 100);
+}
+
+TEST_F(ACopy, GivesBackAFileThatGoesWhileItsOwnerRuns) {
+  count(1000);
+  start();
+  count(1010);
+  std::filesystem::remove(files_named(disk, "", ".counts").at(0));
+  a_minute_passes();
+  EXPECT_EQ(sent(), 200);
+}
+
+TEST_F(ACopy, IsNotFetchedBecauseTheOldestFilesMadeRoom) {
+  most_bytes = 64 << 10;
+  start();
+  for (int n = 0; n < 60; ++n) count(1000 + 10 * n, 100);
+  ASSERT_TRUE(files->append(ten_seconds_from(2000, 100)));
+  start();
+  a_minute_passes();
+  EXPECT_EQ(pages_fetched, 0);
+}
+
+// Between counts, any files are put back from any earlier time or from another router, or are damaged or lost.
+class AnyFilesPutBack : public ACopy, public testing::WithParamInterface<int> {
+ protected:
+  using Disk = std::map<std::string, std::string>;
+
+  static Disk contents_of(const std::filesystem::path& path) {
+    Disk contents;
+    for (const auto& file : files_named(path, "", "")) contents[file.filename()] = read_file(file);
+    return contents;
+  }
+  size_t below(size_t bound) { return random() % bound; }
+  void spoil(const std::filesystem::path& file) {
+    std::string bytes = read_file(file);
+    if (bytes.empty() || below(4) == 0) return void(std::filesystem::remove(file));
+    const size_t at = below(bytes.size());
+    const std::array spoiled{bytes.substr(0, at), bytes + bytes,
+                             bytes.replace(at, 1, 1, static_cast<char>(~bytes[at]))};
+    write_file(file, spoiled.at(below(spoiled.size())));
+  }
+  void put_back_some(const Disk& backup) {
+    const size_t odds = 1 + below(3);
+    if (below(3) == 0) std::filesystem::remove_all(disk);
+    for (const auto& [name, bytes] : backup) {
+      if (below(odds) == 0) write_file(disk / name, bytes);
+    }
+    for (const auto& file : files_named(disk, "", "")) {
+      if (below(8) == 0) spoil(file);
+    }
+  }
+  // As the router does, whose store has lost it.
+  void adopt_harm() {
+    std::map<uint64_t, pb::Harm> by_id;
+    for (const pb::Harm& one : std::exchange(harm_back, {})) by_id[one.id()] = one;
+    harm.clear();
+    for (const auto& [id, one] : by_id) harm.push_back(one);
+  }
+
+  std::mt19937_64 random{static_cast<uint64_t>(GetParam())};
+};
+
+TEST_P(AnyFilesPutBack, LeaveTheTotalsAndTheHarmTrue) {
+  CustomerFiles anothers(folder / "another", most_bytes, customers, kOwnersDigest + 1);
+  for (const double from : {1000, 1010}) ASSERT_TRUE(anothers.append(ten_seconds_from(from)));
+  std::vector<Disk> backups{contents_of(folder / "another")};
+  uint64_t spans = 0;
+  for (int fault = 0; fault < 12; ++fault) {
+    for (size_t left = 1 + below(3); left > 0; --left) {
+      harm.emplace_back().set_id(++spans);
+      count(990 + 10 * static_cast<double>(spans), static_cast<int>(below(50)));
+      backups.push_back(contents_of(disk));
+    }
+    if (below(4) == 0) empty_shelf(kHolders.at(below(2)));
+    put_back_some(backups.at(below(backups.size())));
+    harm_back.clear();
+    start();
+    ASSERT_EQ(sent(), 100 * spans) << "after fault " << fault;
+    adopt_harm();
+    ASSERT_EQ(harm.size(), spans) << "after fault " << fault;
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, AnyFilesPutBack, testing::Range(0, 20));
 
 }  // namespace
 }  // namespace tallymesh

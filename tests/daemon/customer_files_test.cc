@@ -104,6 +104,15 @@ TEST(CustomerFiles, KeepTheDateOfANameThatWasStoredAsATimeOfDay) {
   EXPECT_EQ(files.read("acme", 0, 9999).named_from, 1005);
 }
 
+TEST(CustomerFiles, CountARecordOnceThoughAFileHoldsItTwice) {
+  const TempFolder folder;
+  CustomerFiles files(folder.path());
+  ASSERT_TRUE(files.append(counts_from(1000)));
+  const std::filesystem::path file = folder / "customers-0000000000001.counts";
+  write_file(file, read_file(file) + read_file(file));
+  EXPECT_EQ(files.read("acme", 0, 1010).sum.sent(0).packets(), 100);
+}
+
 TEST(CustomerFiles, SeeNoGapInIdleTime) {
   const TempFolder folder;
   CustomerFiles files(folder / "customers");

@@ -5,10 +5,11 @@ import shutil
 import struct
 import subprocess
 import time
+from pathlib import Path
 
 import pytest
 from namespaces import eventually, needs_root, needs_strace
-from plain_mesh import BIN, ROOT, Mesh, Router
+from plain_mesh import BIN, ROOT, Machine, Mesh, Router
 from test_complaint import explain, figures, metrics, send_as_acme
 
 pytestmark = needs_root
@@ -50,25 +51,98 @@ def test_a_customers_series_are_there_before_its_first_loss_so_that_a_rate_shows
     assert metrics(a).get(lost("later")) == 0
 
 
+class OwnDisk:
+    """For a router's state folder. It writes nothing by itself for ten minutes."""
+
+    def __init__(self, router: Router, image: Path) -> None:
+        self.router, self.mount = router, f"mount -o loop,commit=600 {image} {router.state}"
+        router.host.run(f"mkdir -p {router.state}; mkfs.ext4 -q -m0 -b4096 {image} 200M; {self.mount}")
+
+    def lose_power(self) -> None:
+        router = self.router
+        router.pause()  # this waits for a sync that has begun
+        disk = os.open(f"/proc/{router.host.holder.pid}/root{router.state}", os.O_RDONLY)
+        fcntl.ioctl(disk, EXT4_IOC_SHUTDOWN, WITHOUT_A_FLUSH)
+        os.close(disk)
+        router.kill()
+        router.machine.reboot()
+        router.host.run(f"umount {router.state}; {self.mount}")
+
+
 @pytest.mark.usefixtures("either_reboot")
 def test_counts_outlast_a_loss_of_power(pair):
     a, _ = pair
-    mount = f"mount -o loop,commit=600 {pair.folder}/image {a.state}"
-    a.host.run(f"mkdir -p {a.state}; mkfs.ext4 -q -m0 -b4096 {pair.folder}/image 200M; {mount}")
+    disk = OwnDisk(a, pair.folder / "image")
     pair.start()
     send_and_await_the_write(pair, 100)
-    for _ in range(2):  # those packets may lie in two writes. The pause waits for a sync that has begun
+    for _ in range(2):  # those packets may lie in two writes
         send_and_await_the_write(pair, 1)
-    a.pause()
-    disk = os.open(f"/proc/{a.host.holder.pid}/root{a.state}", os.O_RDONLY)
-    fcntl.ioctl(disk, EXT4_IOC_SHUTDOWN, WITHOUT_A_FLUSH)
-    os.close(disk)
-    a.kill()
-    a.machine.reboot()
-    a.host.run(f"umount {a.state}; {mount}")
+    disk.lose_power()
     a.start()
     answer = figures(a, "acme")
     assert answer["sent"] >= 100 and answer["ingresses"][0]["has_gaps"]
+
+
+def test_counts_from_a_backup_and_a_neighbours_copy_outlast_a_loss_of_power(pair: Mesh) -> None:
+    def sizes(router: Router, files: str) -> list[int]:
+        return [int(size) for size in router.host.run(f"find {router.state} -name '{files}' -printf '%s '").split()]
+
+    a, z = pair
+    disks = [OwnDisk(router, pair.folder / f"{router.name}.image") for router in pair]
+    pair.start()
+    send_and_await_the_write(pair, 100)
+    stop(a)
+    a.host.run(f"cd {a.state}; mkdir ../backup; mv *.counts ../backup; cp ../backup/* .")
+    [restored] = sizes(a, "*1.counts")
+    a.start()
+    pair.converge()
+    held = []
+    for _ in range(3):  # a holder takes a page only when it has done with the one before
+        held.append(sum(sizes(z, "*.pages")))
+        send_and_await_the_write(pair, 1)
+        eventually(lambda: sum(sizes(z, "*.pages")) > held[-1], "another page", 90)
+    for disk in disks:
+        disk.lose_power()
+    assert sizes(a, "*1.counts") == [restored]
+    assert sum(sizes(z, "*.pages")) >= held[-1]
+
+
+def test_a_router_on_a_clone_of_anothers_disk_counts_nothing_of_it_and_erases_nothing(pair: Mesh) -> None:
+    a, z = pair
+    pair.start()
+    send_and_await_the_write(pair, 100)
+    eventually(lambda: figures(a, "acme")["sent"] == 100, "all packets to be counted")
+    for router in pair:
+        stop(router)
+    a.host.run(f"cp {ROOT}/tests/data/counts-0.2.0/*.counts {a.state}")  # whose records name no router
+    a.host.run(f"rm -r {z.state}; cp -a {a.state} {z.state}")
+    z.start()
+    assert z.ask("customer", name="acme")["sent"] == []
+    stop(z)
+    a.host.run(f"rm -r {a.state}; mv {z.state} {a.state}")
+    a.start()
+    assert a.ask("customer", name="acme")["sent"][0]["packets"] >= 100
+
+
+def test_the_gap_of_a_restart_lasts_until_packets_can_be_counted(pair: Mesh) -> None:
+    a, _ = pair
+    pair.entry("a")["settings"]["routes"] = ["10.0.0.0/8", *(f"11.{n // 128}.{n % 128 * 2}.0/24" for n in range(8000))]
+    pair.keygen()
+    a.start()
+    stop(a)
+    a.start()
+    [(_, until)] = a.ask("customer", name="acme")["gaps"]
+    assert until > (a.folder / "control.sock").stat().st_mtime - 0.1, "which is made once the routes are in"
+
+
+def test_a_desk_whose_clock_is_fast_is_told_that_counts_are_missing(pair: Mesh) -> None:
+    pair.start()
+    desk = Machine(pair.folder / "no mark")
+    desk.set_clock(7200, synchronised=True)
+    sockets = [f"--socket={router.folder / 'control.sock'}" for router in pair]
+    command = desk.command(BIN / "tally", "explain", "--customer", "acme", "--since", "1h", *sockets)
+    said = subprocess.run(command, capture_output=True, text=True, check=False)
+    assert said.returncode == 3 and "No counts At a before" in " ".join(said.stdout.split()), said
 
 
 @needs_strace

@@ -23,7 +23,7 @@ crypto::Secret secret_of_copies(const DaemonConfig& config) {
 }  // namespace
 
 Copies::Copies(asio::io_context& io, const DaemonConfig& config, Router& router, CustomerStore& book,
-               std::function<Instant()> clock, bool has_lost_store)
+               std::function<Instant()> clock)
     : io_(io),
       router_(router),
       book_(book),
@@ -36,11 +36,14 @@ Copies::Copies(asio::io_context& io, const DaemonConfig& config, Router& router,
                     if (!harm.empty()) asio::post(io_, [this, harm = std::move(harm)] { router_.adopt_harm(harm); });
                   }}),
       shelf_(mesh_folder(config)) {
-  if (!has_lost_store) owner_.load_progress();  // the record of harm is in the store
+  book_.on_files_thread([this] {
+    owner_.load_progress();
+    asio::post(io_, [this] { is_round_waiting_ = false; });  // once the router has the harm
+  });
   await_round();
 }
 
-// A quiet router's news leaves within seconds, and a busy one's once a minute.
+// A quiet router's news leaves within seconds, and a busy one's every 15 s.
 void Copies::await_round() {
   timer_.expires_after(kLookForNews);
   timer_.async_wait([this](std::error_code cancelled) {
@@ -64,6 +67,7 @@ void Copies::begin_round() {
   is_round_waiting_ = true;
   book_.on_files_thread([this, round = std::move(round)]() mutable {
     owner_.begin_round(clock_(), std::move(round));
+    book_.sync_soon();
     is_round_waiting_ = false;
   });
 }
@@ -98,7 +102,7 @@ void Copies::on_message(RouterId neighbor, Bytes bytes) {
   });
 }
 
-// If the link is down, the owner asks again when the channel opens.
+// If it is lost, the owner asks again.
 void Copies::send(RouterId neighbor, const pb::CopyMessage& message) {
   asio::post(io_, [this, neighbor, bytes = message.SerializeAsString()]() mutable {
     router_.send_copy_message(neighbor, std::move(bytes));

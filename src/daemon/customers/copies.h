@@ -13,7 +13,7 @@ namespace tallymesh {
 class Copies {
  public:
   Copies(asio::io_context& io, const DaemonConfig& config, Router& router, CustomerStore& book,
-         std::function<Instant()> clock, bool has_lost_store);
+         std::function<Instant()> clock);
   ~Copies() { book_.stop(); }
 
   // These two do not call the router, so it may call them.
@@ -33,10 +33,10 @@ class Copies {
   CustomerStore& book_;
   std::function<Instant()> clock_;
   asio::steady_timer timer_{io_};
-  TokenBucket rounds_{1.0 / 60, 4};
+  TokenBucket rounds_{1.0 / 15, 4};
   std::optional<Instant> last_round_;
   uint64_t saves_at_last_round_ = 0;
-  std::atomic<bool> is_round_waiting_ = false;
+  std::atomic<bool> is_round_waiting_ = true;
   std::vector<RouterId> neighbors_;
   std::map<std::pair<RouterId, bool>, std::atomic<size_t>> waiting_;
   CopyOwner owner_;

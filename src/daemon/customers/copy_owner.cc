@@ -12,9 +12,9 @@
 namespace tallymesh {
 namespace {
 
-constexpr size_t kFewestHolders = 2;         // one may lose its disk too
-constexpr Duration kHoldersPatience = 100s;  // then the next neighbour is used too
-constexpr Duration kTimeToSettle = 50s;      // for what has come back to be durable, before it is noted as had
+constexpr size_t kFewestHolders = 2;        // one may lose its disk too
+constexpr Duration kHoldersPatience = 50s;  // then it is asked again, and the next neighbour is used too
+constexpr Duration kTimeToSettle = 50s;     // for harm that has come back to be in a round's
 constexpr Duration kRecoveryEnds = 10min;
 constexpr size_t kBytesBetweenRetellings = 1 << 20;  // a holder drops its oldest pages
 constexpr double kLeastStepS = 16;
@@ -26,12 +26,6 @@ uint64_t digest_of_harm(pb::Harm harm) {
   harm.clear_first_at();
   harm.set_last_at(std::floor(harm.last_at() / kLeastStepS));
   return short_digest_of(harm.SerializeAsString());
-}
-
-uint64_t digest_of_ends(const FileOffsets& ends) {
-  std::string listing;
-  for (const auto& [file, end] : ends) listing += file.filename().string() + ' ' + std::to_string(end) + '\n';
-  return short_digest_of(listing);
 }
 
 // Records repeat their customers' names, which are most of their bytes.
@@ -62,70 +56,51 @@ CopyOwner::CopyOwner(const std::filesystem::path& folder, const crypto::Secret& 
       box_(secret),
       progress_box_(crypto::derive(secret, "progress")),
       files_(files),
-      effects_(std::move(effects)),
-      recovered_ends_(files.recovered_ends()) {
+      effects_(std::move(effects)) {
   requests_ = short_digest_of(as_text(fresh_secret())) >> 32;  // an answer may be to the process before
 }
 
 void CopyOwner::load_progress() {
-  pb::CopyProgressFile stored;
-  const auto text = progress_box_.decrypt(as_bytes(read_file_or_nothing(file_, 1 << 20)));
-  if (!text || !wire::parse(stored, as_bytes(*text))) return;
-  const bool is_as_saved = stored.recovered() == digest_of_ends(recovered_ends_);
+  pb::CopyProgress stored;
+  const auto text = progress_box_.decrypt(as_bytes(read_file_or_nothing(file_, CustomerFiles::kMostBytes)));
+  if (!text || !wire::parse(stored, as_bytes(*text))) stored.Clear();
+  if (!files_.has_all({stored.files().begin(), stored.files().end()})) stored.clear_holders();
   for (const auto& [id, progress] : stored.holders()) {
-    if (!files_.has(progress.sent())) continue;  // so the disk has lost what the holder may still have
     Holder& holder = holders_[wire::router_id(id)];
     holder.place = progress.place();
-    if (is_as_saved && !progress.has_late_counts()) holder.told.position = progress.sent();
+    holder.sent = {progress.unsent().begin(), progress.unsent().end()};
+    for (const auto& [file, extent] : stored.files()) holder.sent.try_emplace(file, extent.size());
   }
+  effects_.on_recovered({stored.harm().begin(), stored.harm().end()});
 }
 
-void CopyOwner::save(Instant now) try {
-  if (!is_unsaved_ || (recovered_at_ && now - *recovered_at_ < kTimeToSettle) || !files_.has_room()) return;
-  pb::CopyProgressFile stored;
+// The listing and the harm are those of the round's beginning, so nothing may have come back since.
+void CopyOwner::save() try {
+  if (!is_unsaved_ || (recovered_at_ && round_began_ - *recovered_at_ < kTimeToSettle) || !files_.has_room()) return;
+  pb::CopyProgress stored;
+  stored.mutable_files()->insert(files_.listing().begin(), files_.listing().end());
+  stored.mutable_harm()->Add(round_.harm.begin(), round_.harm.end());
   for (const auto& [neighbor, holder] : holders_) {
     if (holder.place.file() == 0) continue;
-    pb::CopyProgress& progress = (*stored.mutable_holders())[number(neighbor)];
+    pb::CopyProgress::Holder& progress = (*stored.mutable_holders())[number(neighbor)];
     *progress.mutable_place() = holder.place;
-    *progress.mutable_sent() = holder.told.position;
-    progress.set_has_late_counts(!holder.told.late.empty());
+    for (const auto& [file, extent] : files_.listing()) {
+      const uintmax_t sent = holder.sent.contains(file) && !holder.has_lost_some ? holder.sent.at(file) : 0;
+      if (sent < extent.size()) (*progress.mutable_unsent())[file] = sent;
+    }
   }
-  stored.set_recovered(digest_of_ends(recovered_ends_));
   write_file(file_, progress_box_.encrypt(as_bytes(stored.SerializeAsString())));
   is_unsaved_ = false;
 } catch (const std::system_error&) {
   // The next round tries again.
 }
 
-// Only the new bytes, so a holder that plays old pages again cannot have more than those sent to the others.
-void CopyOwner::note_late_counts() {
-  if (!std::exchange(may_have_late_counts_, false)) return;
-  const FileOffsets before = std::exchange(recovered_ends_, files_.recovered_ends());
-  FileOffsets late;
-  for (const auto& [file, end] : recovered_ends_) {
-    const uintmax_t old_end = before.contains(file) ? before.at(file) : 0;
-    if (end != old_end) late[file] = old_end < end ? old_end : 0;
-  }
-  const auto add_to = [&](Told& told) {
-    std::erase_if(told.late, [&](const auto& one) { return !recovered_ends_.contains(one.first); });
-    if (told.position.file().empty()) return;  // all is yet to be sent
-    for (const auto& [file, offset] : late) {
-      uintmax_t& unsent = told.late.try_emplace(file, offset).first->second;
-      unsent = std::min(unsent, offset);
-    }
-  };
-  for (auto& [neighbor, holder] : holders_) {
-    add_to(holder.told);
-    if (holder.telling) add_to(*holder.telling);
-  }
-}
-
 bool CopyOwner::is_chosen(Instant now, RouterId neighbor) {
   size_t before = 0;
   for (const RouterId other : round_.neighbors) {
     if (other == neighbor) return before < std::max(kFewestHolders, round_.liars + 1);
-    const auto& failing_since = holders_[other].failing_since;
-    before += !failing_since || now - *failing_since < kHoldersPatience;
+    const Holder& holder = holders_[other];
+    before += !holder.has_lost_some && now - holder.failing_since.value_or(now) < kHoldersPatience;
   }
   return false;
 }
@@ -133,14 +108,29 @@ bool CopyOwner::is_chosen(Instant now, RouterId neighbor) {
 void CopyOwner::begin_round(Instant now, Round round) {
   round_ = std::move(round);
   std::erase_if(holders_, [&](const auto& one) { return std::ranges::count(round_.neighbors, one.first) == 0; });
-  for (const RouterId neighbor : round_.neighbors) {
-    Holder& holder = holders_[neighbor];
-    if (!holder.is_open && !holder.failing_since) holder.failing_since = now;
-    if (!holder.is_open || holder.awaited != 0) continue;
-    holder.is_level ? send_page(now, neighbor) : ask(now, neighbor);
+  round_began_ = now;
+  if (!files_.survey()) {
+    for (auto& [neighbor, holder] : holders_) holder = {.is_open = holder.is_open};
   }
+  for (const RouterId neighbor : round_.neighbors) tend(now, neighbor);
   if (recovered_at_ && now - *recovered_at_ > kRecoveryEnds) files_.end_recovery();
-  save(now);
+  save();
+}
+
+void CopyOwner::tend(Instant now, RouterId neighbor) {
+  Holder& holder = holders_[neighbor];
+  std::erase_if(holder.sent, [&](const auto& one) { return !files_.listing().contains(one.first); });
+  if (holder.has_lost_some && !holder.telling && holder.fresh_starts.take(now)) {
+    holder.sent.clear();
+    holder.has_lost_some = false;
+  }
+  if (!holder.is_open) {
+    holder.failing_since = holder.failing_since.value_or(now);
+  } else if (holder.awaited == 0) {
+    holder.is_level ? send_page(now, neighbor) : ask(now, neighbor);
+  } else if (now - holder.asked_at >= kHoldersPatience) {
+    ask(now, neighbor, {}, /*is_repeat=*/true);
+  }
 }
 
 void CopyOwner::on_channel_opened(Instant now, RouterId neighbor) {
@@ -151,11 +141,14 @@ void CopyOwner::on_channel_opened(Instant now, RouterId neighbor) {
   ask(now, neighbor);
 }
 
-void CopyOwner::ask(Instant now, RouterId neighbor, std::string page) {
+// A busy disk drops requests and answers. A repeat has the first's number, as that may only be slow on a thin link.
+void CopyOwner::ask(Instant now, RouterId neighbor, std::string page, bool is_repeat) {
   Holder& holder = holders_.at(neighbor);
+  holder.asked_at = now;
+  if (!is_repeat) holder.awaited = ++requests_;
   if (!holder.failing_since) holder.failing_since = now;
   pb::CopyMessage message;
-  message.set_number(holder.awaited = ++requests_);
+  message.set_number(holder.awaited);
   *message.mutable_request()->mutable_after() = holder.place;
   message.mutable_request()->set_page(std::move(page));
   effects_.send(neighbor, message);
@@ -163,13 +156,10 @@ void CopyOwner::ask(Instant now, RouterId neighbor, std::string page) {
 
 void CopyOwner::send_page(Instant now, RouterId neighbor) {
   if (!is_chosen(now, neighbor)) return;
-  note_late_counts();
   Holder& holder = holders_.at(neighbor);
   const Told told = holder.told.bytes < kBytesBetweenRetellings ? holder.told : Told();
-  CustomerFiles::Slice slice = files_.slice_after(holder.told.position);
-  Told telling{.position = slice.end, .late = holder.told.late, .naming = told.naming, .bytes = told.bytes};
-  if (slice.records.empty()) slice = files_.take_recovered_slice(telling.late);
-  telling.is_all = slice.is_last && telling.late.empty();
+  CustomerFiles::Slice slice = files_.next_slice(holder.sent).value_or(CustomerFiles::Slice());
+  Told telling{.naming = told.naming, .bytes = told.bytes};
   pb::CopyPage page;
   if (!slice.records.empty()) {
     page.set_records(std::move(slice.records));
@@ -182,10 +172,10 @@ void CopyOwner::send_page(Instant now, RouterId neighbor) {
     telling.harm.insert(digest);
     if (!told.harm.contains(digest)) *page.add_harm() = harm;
   }
-  if (page.records().empty() && page.harm().empty()) return;
+  if (slice.file.empty() && page.harm().empty()) return;
   if (page.ByteSizeLong() + kBoxRoom > kLargestCopyPage) page.clear_names();  // answers then claim less
   telling.bytes += page.records().size() + (page.records().empty() ? page.ByteSizeLong() : 0);
-  holder.telling = std::move(telling);
+  holder.telling = {std::move(telling), slice.file, slice.end};
   ask(now, neighbor, boxed(page));
 }
 
@@ -201,7 +191,6 @@ bool CopyOwner::take_page(Instant now, const std::string& page) {
   pb::CopyPage opened;
   if (!text || !decompress(*text, opened)) return true;
   recovered_at_ = now;
-  may_have_late_counts_ = true;
   const bool is_taken = files_.recover(opened);
   effects_.on_recovered({opened.harm().begin(), opened.harm().end()});
   return is_taken;
@@ -214,7 +203,7 @@ void CopyOwner::on_answer(Instant now, RouterId neighbor, const pb::CopyMessage&
   if (found == holders_.end() || found->second.awaited == 0 || found->second.awaited != message.number()) return;
   Holder& holder = found->second;
   const Answer& answer = message.answer();
-  const std::optional<Told> telling = std::exchange(holder.telling, {});
+  const std::optional<Telling> telling = std::exchange(holder.telling, {});
   holder.awaited = 0;
   holder.is_level = answer.outcome() == Answer::NOTHING_MORE || answer.outcome() == Answer::STORED;
   if (answer.outcome() != Answer::NO_ROOM) holder.failing_since.reset();
@@ -228,15 +217,18 @@ void CopyOwner::on_answer(Instant now, RouterId neighbor, const pb::CopyMessage&
     send_page(now, neighbor);
   } else if (answer.outcome() == Answer::STORED && telling) {
     move_to(answer.place());
-    holder.told = *telling;
-    telling->is_all ? save(now) : send_page(now, neighbor);
+    holder.told = telling->told;
+    holder.sent[telling->file] = telling->end;
+    send_page(now, neighbor);
+    if (holder.awaited == 0) save();
   } else if (answer.outcome() == Answer::NEXT_PAGE && take_page(now, answer.page())) {
     move_to(answer.place());
     ask(now, neighbor);
-  } else if (answer.outcome() == Answer::UNKNOWN_PLACE && holder.fresh_starts.take(now)) {
-    move_to({});
+  } else if (answer.outcome() == Answer::UNKNOWN_PLACE && holder.place.file() != 0) {
+    move_to({});  // new counts go on at once, even if the old ones must wait
     holder.told = {};
-    ask(now, neighbor);
+    holder.has_lost_some = true;
+    tend(now, neighbor);
   }
 }
 

@@ -3,6 +3,8 @@
 //
 // A holder has a row of pages, and stores a new one only behind the last. So an owner that has forgotten some, by a
 // lost disk, an old one or a snapshot, is handed them before it can go on, and never needs to know that it forgot.
+// Its note of the last page lists the files that it had then, and holds the harm. If any file lacks something, by
+// whatever cause, the note is void: all is fetched, and all is sent again.
 #pragma once
 
 #include <set>
@@ -18,7 +20,7 @@ class CopyOwner {
  public:
   struct Effects {
     std::function<void(RouterId holder, const pb::CopyMessage&)> send;
-    // A page has come back. Its counts are written, and still need a sync.
+    // Harm has come back, or files need a sync.
     std::function<void(std::vector<pb::Harm>)> on_recovered;
   };
   struct Round {
@@ -38,32 +40,38 @@ class CopyOwner {
   void begin_round(Instant now, Round round);
 
  private:
-  // What a holder has, or will have once it has stored the page that is on its way.
+  // What a holder has beside the records.
   struct Told {
-    pb::CopyProgress::Position position;
-    FileOffsets late;  // but for what has come back since, which may lie before that position
     std::set<uint64_t> harm;
     std::optional<uint64_t> naming;
     size_t bytes = 0;  // since it was told all harm and names
-    bool is_all = true;
+  };
+  // The page that is on its way.
+  struct Telling {
+    Told told;
+    std::string file;
+    uintmax_t end = 0;
   };
   struct Holder {
     pb::CopyPlace place;
+    FileOffsets sent;
     Told told;
-    std::optional<Told> telling;
+    std::optional<Telling> telling;
+    bool has_lost_some = false;  // of what was sent
     bool is_open = false;
     bool is_level = false;  // it has no page that we lack, and has room
     uint64_t awaited = 0;   // the number of a request, or 0
+    Instant asked_at;
     std::optional<Instant> failing_since;
     // A liar's few bytes must not buy a page each, nor all pages again.
     TokenBucket unprompted_pages{1.0 / 60, 2};
     TokenBucket fresh_starts{1.0 / 3600, 2};
   };
 
-  void save(Instant now);
-  void note_late_counts();
+  void save();
+  void tend(Instant now, RouterId neighbor);
   bool is_chosen(Instant now, RouterId neighbor);
-  void ask(Instant now, RouterId neighbor, std::string page = {});
+  void ask(Instant now, RouterId neighbor, std::string page = {}, bool is_repeat = false);
   void send_page(Instant now, RouterId neighbor);
   std::string boxed(const pb::CopyPage& page);
   bool take_page(Instant now, const std::string& page);
@@ -74,12 +82,11 @@ class CopyOwner {
   CustomerFiles& files_;
   Effects effects_;
   Round round_;
+  Instant round_began_;
   std::map<RouterId, Holder> holders_;
   uint64_t requests_ = 0;
   bool is_unsaved_ = false;
   std::optional<Instant> recovered_at_;
-  FileOffsets recovered_ends_;  // as far as the holders' `late` accounts for them
-  bool may_have_late_counts_ = false;
   std::pair<crypto::Digest, std::string> last_box_;  // holders that are level get the same page
 };
 

@@ -110,7 +110,8 @@ CopyAnswer CopyShelf::store(RouterId owner, const Files& files, pb::CopyPlace en
   Buffer length;
   put(length, static_cast<uint32_t>(page.size()));
   const std::string bytes = std::string(as_text(length)) + page;
-  if (!append_to_file(folder_ / fmt::format("{}{:013}{}", shelf_prefix_of(owner), end.file(), kShelfExtension), bytes))
+  const auto file = folder_ / fmt::format("{}{:013}{}", shelf_prefix_of(owner), end.file(), kShelfExtension);
+  if (!append_to_file(file, bytes) || !try_to_sync(file) || (!goes_on && !try_to_sync(folder_)))
     return copy_answer(CopyAnswer::NO_ROOM);
   return copy_answer(CopyAnswer::STORED, end.file(), end.offset(), short_digest_of(bytes.substr(0, kPageHeadBytes)));
 }
@@ -118,7 +119,8 @@ CopyAnswer CopyShelf::store(RouterId owner, const Files& files, pb::CopyPlace en
 void CopyShelf::keep_only(const std::vector<RouterId>& owners) {
   for (const auto& file : files_named(folder_, kShelfPrefix, kShelfExtension)) {
     const auto is_its = [&](RouterId owner) { return file.filename().string().starts_with(shelf_prefix_of(owner)); };
-    if (std::error_code error; std::ranges::none_of(owners, is_its)) std::filesystem::remove(file, error);
+    std::error_code error;
+    std::ranges::any_of(owners, is_its) ? try_to_sync(file) : std::filesystem::remove(file, error);
   }
 }
 

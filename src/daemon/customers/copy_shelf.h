@@ -1,5 +1,5 @@
 // The pages that this router holds for its neighbours, in the order in which each sent them. It cannot read them.
-// They are not synced: an owner sends again what the shelf has lost, and a sync could hold up the ledger's.
+// A page is durable before it is confirmed: its owner may lose power at the same moment.
 #pragma once
 
 #include <filesystem>
@@ -24,6 +24,7 @@ class CopyShelf {
 
   // Nothing if the owner asks for pages faster than a link could take them.
   std::optional<pb::CopyMessage::Answer> serve(Instant now, RouterId owner, const pb::CopyMessage::Request& request);
+  // It syncs what stays, which may be from a backup.
   void keep_only(const std::vector<RouterId>& owners);
 
  private:

@@ -14,7 +14,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr std::string_view kCountsPrefix = "customers-";
 constexpr uintmax_t kLeastFiles = 64;  // when the folder is full, so that little goes at a time
 constexpr uintmax_t kMostFiles = 16384;
 constexpr double kRoundingS = 0.001;
@@ -22,8 +21,14 @@ constexpr double kRoundingS = 0.001;
 // What cannot be read covers no time.
 std::string counts_in(const fs::path& file) { return read_file_or_nothing(file, CustomerFiles::kMostBytes); }
 
-void sync_counts(const fs::path& path) try { sync_file(path); } catch (const std::system_error&) {
-  // What the disk then loses is a gap.
+// Leaves one time for each span that has all its parts.
+void join_parts(std::vector<CountedTime>& times) {
+  std::map<std::pair<double, double>, std::set<uint32_t>> found;
+  std::erase_if(times, [&](const CountedTime& time) {
+    if (time.parts == 0) return false;
+    auto& parts = found[{time.from, time.until}];
+    return !parts.insert(time.part).second || parts.size() != time.parts;
+  });
 }
 
 // `times` are in the order of their beginnings.
@@ -58,9 +63,11 @@ double end_of_first(size_t count, const std::vector<CountedTime>& times) {
 
 }  // namespace
 
-CustomerFiles::CustomerFiles(fs::path folder, uintmax_t most_bytes, const std::vector<Customer>& customers)
+CustomerFiles::CustomerFiles(fs::path folder, uintmax_t most_bytes, const std::vector<Customer>& customers,
+                             uint32_t owner)
     : folder_(std::move(folder)),
       most_bytes_(most_bytes),
+      owner_(owner),
       names_(names_file(), customers),
       next_id_(short_digest_of(as_text(fresh_secret()))) {}
 
@@ -79,12 +86,16 @@ std::vector<fs::path> CustomerFiles::oldest_first() const {
 void CustomerFiles::begin_file() {
   const std::vector<fs::path> files = oldest_first();
   const uintmax_t room = most_bytes_ - most_bytes_ / kLeastFiles;  // beside the one that begins now
-  for (const fs::path& file : remove_oldest(files, room, most_bytes_ / kMostFiles)) times_.erase(file);
+  forget(remove_oldest(files, room, most_bytes_ / kMostFiles));
   const uint64_t last = files.empty() ? 0 : number_of(files.back());
   const uint64_t number = std::max(last + 1, names_.latest_file());
   file_ = folder_ / fmt::format("{}{:013}.counts", kCountsPrefix, number);
   if (names_.has_changed()) unwritten_names_ = names_.begin(number);
   file_bytes_ = 0;
+}
+
+void CustomerFiles::forget(const std::vector<fs::path>& removed) {
+  for (const fs::path& file : removed) times_.erase(file), listing_.erase(file.filename());
 }
 
 void CustomerFiles::write_names() {
@@ -97,8 +108,13 @@ void CustomerFiles::write_names() {
 bool CustomerFiles::has_room() const { return has_free(folder_, kRoomForTheLedger); }
 
 bool CustomerFiles::append(pb::CustomerCounts counts) try {
-  counts.set_id(next_id_);
-  const std::string record = record_of(counts);
+  std::string record;
+  for (pb::CustomerCounts& part : parts_of(std::move(counts))) {
+    part.set_id(next_id_ + part.part());
+    part.set_owner(owner_);
+    if (known_ids_) known_ids_->insert(part.id());
+    record += record_of(part);
+  }
   next_id_ = short_digest_of(record);
   if (known_ids_) known_ids_->insert(next_id_);
   fs::create_directories(folder_);
@@ -119,29 +135,35 @@ void CustomerFiles::sync() {
   std::unique_lock lock(mutex_);
   const auto paths = std::exchange(unsynced_, {});
   lock.unlock();
-  std::ranges::for_each(paths, sync_counts);
+  std::ranges::for_each(paths, try_to_sync);  // what the disk then loses is a gap
 }
 
 CustomerFiles::Answer CustomerFiles::read(std::string_view customer, double since, double until,
                                           const std::vector<pb::CustomerCounts>& unsaved) {
   CustomerSums sums;
   const auto is_asked_for = [&](const CountedTime& time) { return time.until > since && time.from < until; };
-  const auto add = [&](const pb::CustomerCounts& counts) {
-    if (is_asked_for({counts.from(), counts.until()})) sums.add(counts, customer);
-  };
-  // Old files may have been put back beside what was recovered in their place.
-  const bool has_recovered = !recovered_.earliest_first().empty();
+  // Any record may be there twice. But a set of a month's ids is slow, and none is needed while each follows the last.
   RecordIds counted;
+  std::vector<uint64_t> in_order;
+  double latest = recovered_.earliest_first().empty() ? 0 : HUGE_VAL;
   const auto add_once = [&](const pb::CustomerCounts& counts) {
-    if (!has_recovered || !is_asked_for({counts.from(), counts.until()}) || counted.insert(id_of(counts)).second)
-      add(counts);
+    if (!is_asked_for({counts.from(), counts.until()})) return;
+    const bool follows = counts.until() > latest;
+    latest = follows ? counts.until() : HUGE_VAL;
+    if (follows) {
+      in_order.push_back(id_of(counts));
+    } else {
+      for (const uint64_t id : std::exchange(in_order, {})) counted.insert(id);
+      if (!counted.insert(id_of(counts)).second) return;
+    }
+    sums.add(counts, customer);
   };
   const FileReader read_file_of_counts = [&](const fs::path& file) -> const std::vector<CountedTime>& {
     std::error_code error;
     const uintmax_t size = fs::file_size(file, error);
     auto& [known_size, times] = times_[file];
     if (std::exchange(known_size, size) != size || times.empty() || std::ranges::any_of(times, is_asked_for))
-      times = read_records(counts_in(file), add_once);
+      times = read_records(counts_in(file), owner_, add_once);
     return times;
   };
   std::vector<CountedTime> all;
@@ -154,9 +176,13 @@ CustomerFiles::Answer CustomerFiles::read(std::string_view customer, double sinc
     if (number_of(file) < named.file) before_its_name = all.size();
   }
   if (!all.empty() && !unsaved.empty()) all.back().is_open_ended = false;
-  for (const pb::CustomerCounts& counts : unsaved) add(counts), all.push_back(time_of(counts));
+  for (const pb::CustomerCounts& counts : unsaved) {
+    if (is_asked_for({counts.from(), counts.until()})) sums.add(counts, customer);
+    all.push_back(time_of(counts));
+  }
   double named_from = std::max(named.date, end_of_first(before_its_name, all));
   named_from = std::max(named_from, read_recovered(customer, read_file_of_counts, all));
+  join_parts(all);
   if (all.empty()) return {};
   std::ranges::sort(all, {}, [](const CountedTime& time) { return std::pair(time.from, time.until); });
   return {sums.result(), all.front().from, gaps_in(all, since, until), named_from};

@@ -18,12 +18,15 @@
 
 namespace tallymesh {
 
+using FileOffsets = std::map<std::string, uintmax_t>;  // by the files' names
+
 class CustomerFiles {
  public:
   static constexpr uintmax_t kMostBytes = 64 << 20;
 
+  // Records that name another owner do not count.
   explicit CustomerFiles(std::filesystem::path folder, uintmax_t most_bytes = kMostBytes,
-                         const std::vector<Customer>& customers = {});
+                         const std::vector<Customer>& customers = {}, uint32_t owner = 0);
 
   // False if the disk has little room left for the ledger.
   bool has_room() const;
@@ -45,26 +48,31 @@ class CustomerFiles {
   Answer read(std::string_view customer, double since, double until,
               const std::vector<pb::CustomerCounts>& unsaved = {});
 
-  // For a copy: the next whole records, the recovered ones first. None if there are no more.
+  // The rest is for copies. They go by a listing of all files, own and recovered, as they were at the last survey.
+  using Listing = std::map<std::string, pb::FileExtent>;
+  const Listing& listing() const { return listing_; }
+  // False if something that was listed has gone or changed, and not for want of room. What is new needs a sync.
+  bool survey(bool reads_all = false);
+  // The first survey, against the listing of an earlier process.
+  bool has_all(Listing earlier);
+
   struct Slice {
+    std::string file;
+    uintmax_t end = 0;
     std::string records;
     uint64_t naming = 0;
     NameDigests names;
-    pb::CopyProgress::Position end;
-    bool is_last = true;
   };
-  // False once its file has gone, or has been cut short or replaced.
-  bool has(const pb::CopyProgress::Position& position) const;
-  Slice slice_after(const pb::CopyProgress::Position& position) const;
-  FileOffsets recovered_ends() const { return recovered_.ends(); }
-  // The next whole records of those recovered files, from those offsets, which it moves on or removes.
-  Slice take_recovered_slice(FileOffsets& unsent) const;
+  // The next whole records that are listed and not yet sent: the newest file's, or else the oldest.
+  std::optional<Slice> next_slice(const FileOffsets& sent) const;
   // Keeps those of a copy's records that it lacks. False if they could not be written.
   bool recover(const pb::CopyPage& page);
   // Frees the memory by which that knows them.
   void end_recovery() { known_ids_.reset(); }
 
  private:
+  static constexpr std::string_view kCountsPrefix = "customers-";
+
   using RecordIds = absl::flat_hash_set<uint64_t>;
   using FileReader = std::function<const std::vector<CountedTime>&(const std::filesystem::path&)>;
 
@@ -73,13 +81,15 @@ class CustomerFiles {
   std::filesystem::path names_file() const { return folder_ / "customers.names"; }
   void begin_file();
   void write_names();
-  void name_recovered(const std::filesystem::path& file, Slice& slice) const;
+  void forget(const std::vector<std::filesystem::path>& removed);
   RecordIds& known_ids();
   double read_recovered(std::string_view customer, const FileReader& read_file_of_counts,
                         std::vector<CountedTime>& all);
 
   std::filesystem::path folder_;
   uintmax_t most_bytes_;
+  uint32_t owner_;
+  Listing listing_;
   std::filesystem::path file_;  // empty if the next counts begin a new one
   uintmax_t file_bytes_ = 0;
   CustomerNames names_;

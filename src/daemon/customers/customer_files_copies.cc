@@ -8,76 +8,75 @@ namespace {
 
 constexpr size_t kUsualSliceBytes = 48 << 10;
 constexpr size_t kLargestSliceBytes = 1400 << 10;  // leaves a page room for the names of 65,535 prefixes
-constexpr size_t kFileHeadBytes = 16;              // they hold the checksum of the first record
-
-uint64_t head_of_counts(const std::filesystem::path& file) {
-  return short_digest_of(read_part(file, 0, kFileHeadBytes));
-}
-
-// Whole records. Those of 0.2.0 can be found only from the start of their file, so it goes as one.
-std::string slice_of_counts(const std::filesystem::path& file, uintmax_t offset) {
-  std::string bytes = read_part(file, offset, kLargestSliceBytes);
-  if (offset > 0 && bytes.find(kRecordMagic) == std::string::npos) return {};
-  const bool is_whole = bytes.size() < kLargestSliceBytes;
-  if (bytes.size() <= kUsualSliceBytes) return bytes;
-  size_t end = bytes.find(kRecordMagic, kUsualSliceBytes);
-  if (end == std::string::npos && !is_whole) end = bytes.rfind(kRecordMagic);
-  return end == 0 ? bytes : bytes.substr(0, end);
-}
 
 }  // namespace
 
-bool CustomerFiles::has(const pb::CopyProgress::Position& position) const {
-  const std::filesystem::path file = folder_ / position.file();
-  return position.file().empty() ||
-         (head_of_counts(file) == position.head() && !read_part(file, position.offset() - 1, 1).empty());
-}
-
-// A position that the files do not bear out is the beginning: to send too much does no harm.
-CustomerFiles::Slice CustomerFiles::slice_after(const pb::CopyProgress::Position& position) const {
-  std::vector<std::filesystem::path> files = recovered_.earliest_first();
-  const auto recovered_files = std::ssize(files);
-  std::ranges::copy(oldest_first(), std::back_inserter(files));
-  auto file = std::ranges::find(files, folder_ / position.file());
-  uintmax_t offset = position.offset();
-  if (file == files.end() || !has(position)) file = files.begin(), offset = 0;
-
-  for (; file != files.end(); ++file, offset = 0) {
-    Slice slice{.records = slice_of_counts(*file, offset)};
-    if (slice.records.empty()) continue;
-    slice.end.set_file(file->filename());
-    slice.end.set_offset(offset + slice.records.size());
-    slice.end.set_head(head_of_counts(*file));
-    slice.is_last = file + 1 == files.end() && read_part(*file, slice.end.offset(), 1).empty();
-    if (file - files.begin() < recovered_files) {
-      name_recovered(*file, slice);
-    } else {
-      slice.names = names_.digests_by(number_of(*file), [&] {
-        const auto times = read_records(slice.records, [](const auto&) {});
-        return times.empty() ? 0 : times.front().from;
-      });
-      slice.naming = naming_of(slice.names);
+bool CustomerFiles::survey(bool reads_all) {
+  Listing before = std::exchange(listing_, {});
+  bool has_all = true;
+  for (const auto& files : {recovered_.files(), oldest_first()}) {
+    for (const std::filesystem::path& file : files) {
+      const auto known = before.extract(file.filename());
+      pb::FileExtent& extent = listing_[file.filename()] = known ? known.mapped() : pb::FileExtent();
+      if (std::error_code error; !reads_all && std::filesystem::file_size(file, error) == extent.size()) continue;
+      const std::string bytes = read_file_or_nothing(file, kMostBytes);
+      has_all &=
+          extent.size() == 0 || short_digest_of(std::string_view(bytes).substr(0, extent.size())) == extent.digest();
+      if (extent.size() != bytes.size() || !has_all) extent.set_digest(short_digest_of(bytes));
+      extent.set_size(bytes.size());
+      const std::scoped_lock lock(mutex_);
+      if (!known || reads_all) unsynced_.insert({file, names_file(), folder_});  // it may be from a backup
     }
-    return slice;
   }
-  return {.end = position};
+  has_all &= before.empty();
+  if (!has_all) known_ids_.reset();
+  return has_all;
 }
 
-CustomerFiles::Slice CustomerFiles::take_recovered_slice(FileOffsets& unsent) const {
-  Slice slice;
-  while (slice.records.empty() && !unsent.empty()) {
-    auto& [file, offset] = *unsent.begin();
-    slice.records = slice_of_counts(file, offset);
-    name_recovered(file, slice);
-    offset += slice.records.size();
-    if (slice.records.empty() || read_part(file, offset, 1).empty()) unsent.erase(unsent.begin());
+// The oldest may have gone since it was listed, if there was no more room.
+bool CustomerFiles::has_all(Listing earlier) {
+  listing_ = std::move(earlier);
+  const std::vector<std::filesystem::path> files = oldest_first();
+  uintmax_t bytes = 0;
+  for (const auto& file : files) {
+    std::error_code error;
+    if (const uintmax_t size = std::filesystem::file_size(file, error); !error) bytes += size;
+  }
+  if (bytes > most_bytes_ / 10 * 9) listing_.erase(listing_.begin(), listing_.lower_bound(files[0].filename()));
+  return survey(/*reads_all=*/true);
+}
+
+// New counts must not wait for a whole copy that is being made again.
+std::optional<CustomerFiles::Slice> CustomerFiles::next_slice(const FileOffsets& sent) const {
+  const auto offset_of = [&](const std::string& name) { return sent.contains(name) ? sent.at(name) : 0; };
+  const auto is_unsent = [&](const Listing::value_type& one) {
+    return offset_of(one.first) < one.second.size() &&
+           (one.first.ends_with(".counts") || one.first.ends_with(".records"));
+  };
+  const auto own_end =
+      std::ranges::find_if(listing_, [](const auto& one) { return !one.first.starts_with(kCountsPrefix); });
+  auto next = std::find_if(own_end, listing_.end(), is_unsent);
+  if (next == listing_.end()) next = std::ranges::find_if(listing_, is_unsent);
+  if (own_end != listing_.begin() && is_unsent(*std::prev(own_end))) next = std::prev(own_end);
+  if (next == listing_.end()) return std::nullopt;
+
+  const std::filesystem::path file = folder_ / next->first;
+  const uintmax_t offset = offset_of(next->first);
+  Slice slice{next->first, next->second.size(), read_part(file, offset, next->second.size() - offset)};
+  const size_t cut = slice.records.find(kRecordMagic, kUsualSliceBytes);  // a file of 0.2.0 has none, and goes as one
+  if (cut != std::string::npos) slice.end = offset + cut;
+  slice.records.resize(std::min({slice.records.size(), cut, kLargestSliceBytes}));
+  if (next->first.starts_with(kCountsPrefix)) {
+    slice.names = names_.digests_by(number_of(file), [&] {
+      const auto times = read_records(slice.records, owner_, [](const auto&) {});
+      return times.empty() ? 0 : times.front().from;
+    });
+    slice.naming = naming_of(slice.names);
+  } else {
+    slice.naming = RecoveredCounts::naming_in(file);
+    slice.names = recovered_.names_of(slice.naming);
   }
   return slice;
-}
-
-void CustomerFiles::name_recovered(const std::filesystem::path& file, Slice& slice) const {
-  slice.naming = RecoveredCounts::naming_in(file);
-  slice.names = recovered_.names_of(slice.naming);
 }
 
 CustomerFiles::RecordIds& CustomerFiles::known_ids() {
@@ -86,20 +85,25 @@ CustomerFiles::RecordIds& CustomerFiles::known_ids() {
   ids.insert(next_id_);
   for (const auto& files : {recovered_.earliest_first(), oldest_first()}) {
     for (const auto& file : files)
-      read_records(read_file_or_nothing(file, kMostBytes), [&](const auto& counts) { ids.insert(id_of(counts)); });
+      read_records(read_file_or_nothing(file, kMostBytes), owner_,
+                   [&](const auto& counts) { ids.insert(id_of(counts)); });
   }
   return ids;
 }
 
+// A page has no names if one before it has them. An older disk does not fetch that again, but has them as its own.
 bool CustomerFiles::recover(const pb::CopyPage& page) try {
   if (page.records().empty()) return true;
   if (!has_room()) return false;
   std::vector<pb::CustomerCounts> missing;
-  read_records(page.records(), [&](const pb::CustomerCounts& counts) {
+  read_records(page.records(), owner_, [&](const pb::CustomerCounts& counts) {
     const uint64_t id = id_of(counts);
     if (known_ids().insert(id).second) missing.emplace_back(counts).set_id(id);
   });
-  const auto written = recovered_.add(page, missing);
+  NameDigests names(page.names().begin(), page.names().end());
+  if (names.empty() && !missing.empty()) names = names_.digests_in(page.naming());
+  const auto written = recovered_.add(page.naming(), names, missing);
+  if (!missing.empty()) forget(recovered_.make_room());
   const std::scoped_lock lock(mutex_);
   unsynced_.insert(written.begin(), written.end());
   if (!written.empty()) unsynced_.insert(folder_);

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <cmath>
+
 #include "daemon/store/state_files.h"
 #include "operator/files.h"
 #include "operator/json.h"
@@ -37,6 +39,7 @@ CustomerNames::CustomerNames(const std::filesystem::path& file, const std::vecto
       if (since.is_number_float()) names_[name][prefix].date = since;
     }
   }
+  found_ = all_digests();
   configure(customers);
 }
 
@@ -99,6 +102,17 @@ NameDigests CustomerNames::digests_by(uint64_t file, const std::function<double(
   }
   std::ranges::sort(digests);
   return digests;
+}
+
+NameDigests CustomerNames::all_digests() const {
+  return digests_by(kNextFile, [] { return HUGE_VAL; });
+}
+
+NameDigests CustomerNames::digests_in(uint64_t naming) const {
+  for (const NameDigests& digests : {found_, all_digests()}) {
+    if (naming_of(digests) == naming) return digests;
+  }
+  return {};
 }
 
 uint64_t CustomerNames::latest_file() const {

@@ -38,13 +38,18 @@ class CustomerNames {
   NameDigests digests_of(const std::string& customer) const;
   // All present prefixes that had their names already in that file, for counts that begin at that date.
   NameDigests digests_by(uint64_t file, const std::function<double()>& date) const;
+  // Those of that naming, if it is the present one or was found at the start. Else none.
+  NameDigests digests_in(uint64_t naming) const;
 
  private:
   using Names = std::map<std::string, std::map<std::string, Since>>;  // by customer and prefix
 
   Names names_for(const std::vector<Customer>& customers, Since if_new) const;
 
+  NameDigests all_digests() const;
+
   Names names_;
+  NameDigests found_;
   bool has_changed_ = false;
 };
 

@@ -14,6 +14,7 @@ namespace tallymesh {
 namespace {
 
 constexpr size_t kChecksumBytes = 4;
+constexpr size_t kMostRowBytes = 256 << 10;  // in one record
 
 std::string checksum_of_record(std::string_view message) {
   const crypto::Digest digest = crypto::sha256(as_bytes(message));
@@ -54,7 +55,9 @@ std::vector<CountedTime> read_bare_records(std::string_view rest,
 
 }  // namespace
 
-CountedTime time_of(const pb::CustomerCounts& counts) { return {counts.from() - counts.idle_s(), counts.until()}; }
+CountedTime time_of(const pb::CustomerCounts& counts) {
+  return {counts.from() - counts.idle_s(), counts.until(), false, counts.part(), counts.parts()};
+}
 
 uint64_t id_of(const pb::CustomerCounts& counts) {
   return counts.has_id() ? counts.id() : short_digest_of(counts.SerializeAsString());
@@ -67,7 +70,30 @@ std::string record_of(const pb::CustomerCounts& counts) {
   return std::move(record).str();
 }
 
-std::vector<CountedTime> read_records(std::string_view file,
+std::vector<pb::CustomerCounts> parts_of(pb::CustomerCounts counts) {
+  const auto sent = std::exchange(*counts.mutable_sent(), {});
+  const auto losses = std::exchange(*counts.mutable_losses(), {});
+  std::vector parts{counts};
+  size_t bytes = 0;
+  const auto part_for = [&](const auto& row) -> pb::CustomerCounts& {
+    if (bytes >= kMostRowBytes) bytes = 0, parts.emplace_back();
+    bytes += row.ByteSizeLong();
+    return parts.back();
+  };
+  for (const auto& row : sent) *part_for(row).add_sent() = row;
+  for (const auto& row : losses) *part_for(row).add_losses() = row;
+  if (parts.size() == 1) return parts;
+  for (uint32_t number = 0; pb::CustomerCounts & part : parts) {
+    part.set_from(counts.from());
+    part.set_until(counts.until());
+    part.set_idle_s(counts.idle_s());
+    part.set_part(number++);
+    part.set_parts(parts.size());
+  }
+  return parts;
+}
+
+std::vector<CountedTime> read_records(std::string_view file, uint32_t owner,
                                       const std::function<void(const pb::CustomerCounts&)>& visit) {
   size_t at = file.find(kRecordMagic);
   if (at == std::string_view::npos) return read_bare_records(file, visit);
@@ -79,9 +105,10 @@ std::vector<CountedTime> read_records(std::string_view file,
     const auto message = take_delimited(rest);
     if (!message || checksum != checksum_of_record(*message) || !parse_counts(*message, counts)) continue;
     file = rest;
+    if (counts.has_owner() && counts.owner() != owner) continue;
     visit(counts);
     CountedTime time = time_of(counts);
-    if (!times.empty() && times.back().until == time.from) {
+    if (!times.empty() && times.back().until == time.from && times.back().parts == 0 && time.parts == 0) {
       time.from = times.back().from;
       times.pop_back();
     }

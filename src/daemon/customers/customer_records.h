@@ -18,6 +18,8 @@ struct CountedTime {
   double from = 0;
   double until = 0;
   bool is_open_ended = false;  // a sound file of 0.2.0 reaches to the next, if that is one too
+  uint32_t part = 0;           // with several parts, the time is covered only if all are at hand
+  uint32_t parts = 0;
 };
 
 CountedTime time_of(const pb::CustomerCounts& counts);
@@ -29,8 +31,11 @@ uint64_t id_of(const pb::CustomerCounts& counts);
 
 std::string record_of(const pb::CustomerCounts& counts);
 
-// Visits each sound record of a file, and returns the times that they cover.
-std::vector<CountedTime> read_records(std::string_view file,
+// Records that each fit into a page of a copy. Nearly always that is one.
+std::vector<pb::CustomerCounts> parts_of(pb::CustomerCounts counts);
+
+// Visits each sound record of a file, but for another owner's, and returns the times that they cover.
+std::vector<CountedTime> read_records(std::string_view file, uint32_t owner,
                                       const std::function<void(const pb::CustomerCounts&)>& visit);
 
 }  // namespace tallymesh

@@ -3,6 +3,7 @@
 #include <asio/post.hpp>
 
 #include "base/limits.h"
+#include "daemon/store/mesh_folder.h"
 #include "operator/bad_input.h"
 
 namespace tallymesh {
@@ -73,6 +74,7 @@ Json answer_from(CustomerFiles& files, const CountsQuestion& question) {
   Json json = to_json(sum);
   json["has_customer"] = is_ours;
   json["nested"] = question.nested;
+  json["since"] = question.since;  // by the clock that dates the rest
   json["kept_from"] = std::max(kept_from, named_from);
   json["is_named_later"] = named_from > kept_from;
   json["has_gaps"] = !gaps.empty() || will_be_lost;
@@ -82,15 +84,18 @@ Json answer_from(CustomerFiles& files, const CountsQuestion& question) {
 
 }  // namespace
 
-CustomerStore::CustomerStore(asio::io_context& io, const std::filesystem::path& state_dir,
-                             const std::vector<Customer>& customers, Source source)
+CustomerStore::CustomerStore(asio::io_context& io, const DaemonConfig& config, Source source)
     : io_(io),
       source_(std::move(source)),
-      files_(state_dir, CustomerFiles::kMostBytes, customers),
-      customers_(customers),
-      nested_(nested_among(customers)) {
+      files_(mesh_folder(config), CustomerFiles::kMostBytes, config.router.customers, owner_digest(config)),
+      customers_(config.router.customers),
+      nested_(nested_among(customers_)) {
   totals_.expect(kOtherCustomer);
-  for (const Customer& customer : customers) totals_.expect(customer.name);
+  for (const Customer& customer : customers_) totals_.expect(customer.name);
+}
+
+void CustomerStore::start() {
+  started_ = saved_at_ = idle_until_ = Steady::now();
   save_after(kShortestSpan);
 }
 

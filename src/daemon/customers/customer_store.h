@@ -10,6 +10,7 @@
 #include "daemon/customers/customer_files.h"
 #include "daemon/customers/customer_sums.h"
 #include "daemon/customers/nested_customers.h"
+#include "operator/daemon_config.h"
 
 namespace tallymesh {
 
@@ -21,9 +22,10 @@ class CustomerStore {
     std::function<bool(const std::string& customer)> has_customer;
   };
 
-  CustomerStore(asio::io_context& io, const std::filesystem::path& state_dir, const std::vector<Customer>& customers,
-                Source source);
+  CustomerStore(asio::io_context& io, const DaemonConfig& config, Source source);
 
+  // Once packets can be counted. The time until then is a gap.
+  void start();
   // Before the router counts by these.
   void configure(const std::vector<Customer>& customers);
   // Neither this nor a question writes anything.
@@ -58,10 +60,10 @@ class CustomerStore {
   Source source_;
   asio::steady_timer timer_{io_};
   using Steady = std::chrono::steady_clock;
-  Steady::time_point started_ = Steady::now();
-  Steady::time_point saved_at_ = started_;
-  Steady::time_point idle_until_ = started_;  // from saved_at_
-  std::optional<double> saved_until_;         // the date that saved_at_ was given
+  Steady::time_point started_;
+  Steady::time_point saved_at_;
+  Steady::time_point idle_until_;      // from saved_at_
+  std::optional<double> saved_until_;  // the date that saved_at_ was given
   CustomerTotals totals_;
   std::vector<pb::CustomerCounts> unsaved_;
   CustomerFiles files_;

@@ -3,6 +3,7 @@
 #include <absl/strings/numbers.h>
 #include <fmt/format.h>
 
+#include <map>
 #include <set>
 
 #include "daemon/customers/customer_records.h"
@@ -17,26 +18,21 @@ constexpr std::string_view kRecoveredPrefix = "recovered-";
 constexpr uintmax_t kMostRecoveredFiles = 16384;
 constexpr double kLatestHour = 999'999'999;
 
-}  // namespace
-
-uint64_t naming_of(const NameDigests& names) {
+std::string text_of_names(const NameDigests& names) {
   pb::CopyPage page;
   page.mutable_names()->Add(names.begin(), names.end());
-  return short_digest_of(page.SerializeAsString());
+  return page.SerializeAsString();
 }
+
+}  // namespace
+
+uint64_t naming_of(const NameDigests& names) { return short_digest_of(text_of_names(names)); }
 
 std::vector<std::filesystem::path> RecoveredCounts::earliest_first() const {
   return files_named(folder_, kRecoveredPrefix, ".records");
 }
 
-FileOffsets RecoveredCounts::ends() const {
-  FileOffsets ends;
-  for (const auto& file : earliest_first()) {
-    std::error_code error;
-    if (const uintmax_t size = std::filesystem::file_size(file, error); !error) ends[file] = size;
-  }
-  return ends;
-}
+std::vector<std::filesystem::path> RecoveredCounts::files() const { return files_named(folder_, kRecoveredPrefix, ""); }
 
 std::filesystem::path RecoveredCounts::names_file(uint64_t naming) const {
   return folder_ / fmt::format("{}{}.names", kRecoveredPrefix, naming);
@@ -55,33 +51,34 @@ NameDigests RecoveredCounts::names_of(uint64_t naming) const {
   return naming_of(names) == naming ? names : NameDigests();
 }
 
-std::vector<std::filesystem::path> RecoveredCounts::add(const pb::CopyPage& page,
+std::vector<std::filesystem::path> RecoveredCounts::add(uint64_t naming, const NameDigests& names,
                                                         const std::vector<pb::CustomerCounts>& records) {
   std::vector<std::filesystem::path> written;
-  if (!page.names().empty() && names_of(page.naming()).empty()) {
-    pb::CopyPage names;
-    *names.mutable_names() = page.names();
-    write_file(written.emplace_back(names_file(page.naming())), names.SerializeAsString());
+  if (!names.empty() && names_of(naming).empty())
+    write_file(written.emplace_back(names_file(naming)), text_of_names(names));
+  std::map<std::string, std::string> by_time;
+  for (const pb::CustomerCounts& counts : records) {
+    const auto minute = static_cast<uint64_t>(std::clamp(counts.until() / 60, 0.0, 60 * kLatestHour));
+    const bool is_large = counts.has_parts() || counts.ByteSizeLong() > most_bytes_ / 1024;
+    by_time[fmt::format("{:09}{}", minute / 60, is_large ? fmt::format("m{:02}", minute % 60) : "")] +=
+        record_of(counts);
   }
-  std::map<uint64_t, std::string> by_hour;
-  for (const pb::CustomerCounts& counts : records)
-    by_hour[static_cast<uint64_t>(std::clamp(counts.until() / 3600, 0.0, kLatestHour))] += record_of(counts);
-  for (const auto& [hour, bytes] : by_hour) {
-    written.push_back(folder_ / fmt::format("{}{:09}-{}.records", kRecoveredPrefix, hour, page.naming()));
+  for (const auto& [time, bytes] : by_time) {
+    written.push_back(folder_ / fmt::format("{}{}-{}.records", kRecoveredPrefix, time, naming));
     if (!append_to_file(written.back(), bytes)) throw std::system_error(errno, std::generic_category());
   }
-  if (!records.empty()) make_room();
   return written;
 }
 
-void RecoveredCounts::make_room() {
-  const auto removed = remove_oldest(earliest_first(), most_bytes_, most_bytes_ / kMostRecoveredFiles);
-  if (removed.empty()) return;
+std::vector<std::filesystem::path> RecoveredCounts::make_room() {
+  auto removed = remove_oldest(earliest_first(), most_bytes_, most_bytes_ / kMostRecoveredFiles);
+  if (removed.empty()) return removed;
   std::set<uint64_t> unused;
   for (const auto& file : removed) unused.insert(naming_in(file));
   for (const auto& file : earliest_first()) unused.erase(naming_in(file));
   std::error_code error;
-  for (const uint64_t naming : unused) std::filesystem::remove(names_file(naming), error);
+  for (const uint64_t naming : unused) std::filesystem::remove(removed.emplace_back(names_file(naming)), error);
+  return removed;
 }
 
 }  // namespace tallymesh

@@ -1,11 +1,11 @@
 // The counts that have come back from neighbours' copies. They lie apart from the router's own, within a bound of their
 // own, and the earliest go first. So whatever a holder plays again can push out nothing that is newer.
 //
-// A file has one hour's records under one naming: the set of customers and prefixes by which they were counted.
+// A file has one hour's records, or one minute's if they are large, under one naming: the set of customers and prefixes
+// by which they were counted.
 #pragma once
 
 #include <filesystem>
-#include <map>
 #include <vector>
 
 #include "wire/copies.pb.h"
@@ -15,8 +15,6 @@ namespace tallymesh {
 // A digest for each customer and prefix, in ascending order.
 using NameDigests = std::vector<uint64_t>;
 
-using FileOffsets = std::map<std::filesystem::path, uintmax_t>;
-
 uint64_t naming_of(const NameDigests& names);
 
 class RecoveredCounts {
@@ -25,9 +23,12 @@ class RecoveredCounts {
       : folder_(std::move(folder)), most_bytes_(most_bytes) {}
 
   std::vector<std::filesystem::path> earliest_first() const;
-  FileOffsets ends() const;
+  std::vector<std::filesystem::path> files() const;  // those of names too
   // Returns the files that it has written. Throws std::system_error.
-  std::vector<std::filesystem::path> add(const pb::CopyPage& page, const std::vector<pb::CustomerCounts>& records);
+  std::vector<std::filesystem::path> add(uint64_t naming, const NameDigests& names,
+                                         const std::vector<pb::CustomerCounts>& records);
+  // Returns those that it has removed.
+  std::vector<std::filesystem::path> make_room();
 
   static uint64_t naming_in(const std::filesystem::path& file);
   // Empty if they have not come back.
@@ -35,7 +36,6 @@ class RecoveredCounts {
 
  private:
   std::filesystem::path names_file(uint64_t naming) const;
-  void make_room();
 
   std::filesystem::path folder_;
   uintmax_t most_bytes_;

@@ -204,7 +204,7 @@ class Daemon::Loop final : private Host {
   RestoreWatch restores_;
   std::string_view why_restored_;  // until the router knows
   std::optional<Router> router_;
-  CustomerStore customers_{io_, mesh_folder(config_), config_.router.customers, customer_source()};
+  CustomerStore customers_{io_, config_, customer_source()};
   std::optional<Copies> copies_;
   std::optional<LinkProbes> probes_;  // with underlay_
   std::vector<Buffer> link_probes_;   // that the worker has read for it

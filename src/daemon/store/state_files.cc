@@ -5,12 +5,13 @@
 
 #include "base/codec.h"
 #include "crypto/keys.h"
+#include "operator/files.h"
 
 namespace tallymesh {
 
 void refuse_pipes_and_devices(const std::filesystem::path& folder, const std::filesystem::path& events) {
   namespace fs = std::filesystem;
-  constexpr int kDeepest = 3;  // mesh-KEY/probes/to-NAME/FILE
+  constexpr int kDeepest = 4;  // mesh-KEY/router-ID/probes/to-NAME/FILE
   constexpr auto kOptions =
       fs::directory_options::follow_directory_symlink | fs::directory_options::skip_permission_denied;
   std::error_code error;
@@ -67,6 +68,13 @@ std::string read_part(const std::filesystem::path& file, uintmax_t offset, size_
 bool append_to_file(const std::filesystem::path& file, std::string_view bytes) {
   std::ofstream out(file, std::ios::binary | std::ios::app);
   return static_cast<bool>(out << bytes << std::flush);
+}
+
+bool try_to_sync(const std::filesystem::path& path) try {
+  sync_file(path);
+  return true;
+} catch (const std::system_error&) {
+  return false;
 }
 
 uint64_t short_digest_of(std::string_view bytes) {

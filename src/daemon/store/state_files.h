@@ -29,6 +29,9 @@ std::string read_part(const std::filesystem::path& file, uintmax_t offset, size_
 
 bool append_to_file(const std::filesystem::path& file, std::string_view bytes);
 
+// A file or a folder.
+bool try_to_sync(const std::filesystem::path& path);
+
 // Tells things apart that no adversary has chosen.
 uint64_t short_digest_of(std::string_view bytes);
 
