@@ -8,7 +8,7 @@ from key_folders import certificate_in, lines_of, sign_at_once, signature_id, su
 from labs import ROOT, tally
 
 ARCHIVES = [f"old-meshes/{commit}" for commit in ("bb59a2c", "27361cb", "3b1411c", "d0ea2076", "6ca0de75")]
-ROTATED = ["old-folders/a01601c2", "old-folders/6ca0de75"]
+ROTATED = ["old-folders/a01601c2", "old-folders/6ca0de75", "old-folders/f5a8072e"]
 KEYS = Path("mesh")
 
 
