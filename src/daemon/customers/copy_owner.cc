@@ -17,6 +17,7 @@ constexpr Duration kHoldersPatience = 50s;  // then it is asked again, and the n
 constexpr Duration kTimeToSettle = 50s;     // for harm that has come back to be in a round's
 constexpr Duration kRecoveryEnds = 10min;
 constexpr size_t kBytesBetweenRetellings = 1 << 20;  // a holder drops its oldest pages
+constexpr size_t kBytesForEachName = 64;             // more, so that names are at most an eighth of a copy
 constexpr double kLeastStepS = 16;
 constexpr size_t kBoxRoom = 4096;  // for its nonce and tag, and what does not compress
 
@@ -157,8 +158,9 @@ void CopyOwner::ask(Instant now, RouterId neighbor, std::string page, bool is_re
 void CopyOwner::send_page(Instant now, RouterId neighbor) {
   if (!is_chosen(now, neighbor)) return;
   Holder& holder = holders_.at(neighbor);
-  const Told told = holder.told.bytes < kBytesBetweenRetellings ? holder.told : Told();
   CustomerFiles::Slice slice = files_.next_slice(holder.sent).value_or(CustomerFiles::Slice());
+  const bool retells = holder.told.bytes >= kBytesBetweenRetellings + kBytesForEachName * slice.names.size();
+  const Told told = retells ? Told() : holder.told;
   Told telling{.naming = told.naming, .bytes = told.bytes};
   pb::CopyPage page;
   if (!slice.records.empty()) {
