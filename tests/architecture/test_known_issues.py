@@ -9,6 +9,9 @@ REMAINDERS = {"impossible": "is impossible", "tried and failed": "was tried and 
 OPEN_STATES = {*REMAINDERS, *(f"partly fixed; the rest {how}" for how in REMAINDERS.values())}
 LIMIT_STATES = {"impossible", "no fault", "partly fixed; the rest is impossible", "partly fixed; the rest is no fault"}
 TOO_LARGE_FOR_THE_SUITE = {"continent-loses"}  # it takes some 600 cores to show
+# The open bugs that the suite does not show, each with the reason. Keep it short.
+UNTESTED: dict[str, str] = {
+}
 
 
 def marked():
@@ -16,7 +19,7 @@ def marked():
     bugs = {bug for path in sources for bug in re.findall(r'known_bug\(\s*"([\w-]+)"', path.read_text())}
     bugs |= {script.name for script in (ROOT / "tests/finds").glob("*/*") if script.is_file() and not script.suffix}
     lines = (ROOT / "tests/sim/expected-failures.txt").read_text().splitlines()
-    bugs |= TOO_LARGE_FOR_THE_SUITE
+    bugs |= TOO_LARGE_FOR_THE_SUITE | set(UNTESTED)
     return bugs | {line.split()[1] for line in lines if line and not line.startswith("#")}
 
 
