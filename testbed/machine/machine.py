@@ -35,6 +35,7 @@ class Machine:
     def __init__(self, mark: Path) -> None:
         self.mark = mark
         self.boot: list[str] = []
+        self.has_history = False  # its router has had one since the last reboot
         with ONE_WORKSHOP:
             descriptor, self.clock = tempfile.mkstemp(dir=workshop().name)
         os.fchmod(descriptor, 0o644)
@@ -50,6 +51,7 @@ class Machine:
     def reboot(self) -> None:
         """The mark is gone, and the monotonic clocks begin below 1 s. End its programs first, and see to its disk."""
         self.mark.unlink(missing_ok=True)
+        self.has_history = False
         if self.is_container:
             return
         rights = [] if os.geteuid() == 0 else ["--map-current-user"]
@@ -58,6 +60,7 @@ class Machine:
 
     def command(self, *words: Word) -> list[Word]:
         """The same command on this host, in one process. It may preload more, by `env LD_PRELOAD=...`."""
+        self.has_history |= self.mark.exists()
         library = Path(workshop().name, "clock.so")
         rest = [f"{word}:{library}" if str(word).startswith("LD_PRELOAD=") else word for word in words]
         return [*self.boot, "env", f"LD_PRELOAD={library}", f"MACHINE_CLOCK={self.clock}", *rest]

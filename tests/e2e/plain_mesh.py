@@ -9,6 +9,7 @@ import sys
 import threading
 from pathlib import Path
 
+import pytest
 import yaml
 from namespaces import Host, eventually
 
@@ -34,11 +35,16 @@ def ask(path, command, **arguments):
         os.close(folder)
 
 
-def resume_if_all_wait(sockets):
-    """The operator's word to the first router, if all have met and none has a history: the mesh is new, or every host has rebooted."""
+def resume_if_all_wait(sockets, machines):
+    """The operator's word to the first router, if all have met and wait for it. It is due only if the mesh is new, or
+    every host has rebooted: otherwise a restart has lost a history, and the test fails."""
     statuses = (ask(path, "status") for path in sockets)
     if all(one.get("needs_resume_for_history") and not one["waits_for"] for one in statuses):
+        if kept := [path.parent.name for path, machine in zip(sockets, machines) if machine.has_history]:
+            pytest.fail(f"all routers wait for `tally resume`, but the hosts of {kept} have not rebooted")
         assert ask(sockets[0], "resume", routers=len(sockets)) == {}
+        for machine in machines:
+            machine.has_history = True
 
 
 class RoutersHost(Host):
@@ -178,7 +184,7 @@ class Mesh:
             eventually(router.routes_follow_map, f"{router.name} to have a route to every router")
 
     def resume_if_all_wait(self):
-        resume_if_all_wait([router.folder / "control.sock" for router in self])
+        resume_if_all_wait([router.folder / "control.sock" for router in self], [router.machine for router in self])
 
 
 class Stream:

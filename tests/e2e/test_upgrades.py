@@ -46,7 +46,8 @@ class OldMesh(SmallMesh):
             shutil.copytree(self.keys / "routers", self.folder, dirs_exist_ok=True)
         for name in NAMES:
             self.start(name)
-        self.await_running(NAMES)  # the archives hold no marks, as if every host had rebooted
+            self.machine(name).has_history = False  # its mark would lie on a disk, so each start is as after a reboot
+        self.await_running(NAMES)
         wanted = {"state": "running", "links_up": LINKS}
         wait_until(lambda: all(wanted.items() <= self.status(name).items() for name in NAMES))
 

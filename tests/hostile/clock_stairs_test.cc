@@ -5,7 +5,7 @@ namespace tallymesh::attack {
 namespace {
 
 // A line of routers boots with each clock a step ahead of the one before. `lasting` goes into each clock's event.
-double loss_at_the_end(const std::string& lasting, int routers = 18, int step_ms = 200) {
+scenario::Scenario stairs(const std::string& lasting, int routers = 18, int step_ms = 200) {
   Sketch map;
   std::string events;
   std::string all = "r0";
@@ -21,16 +21,28 @@ protocol: {{k: 1, max_compromised: 1}}
 traffic: {{pps_per_router: 0, streams: [{{name: across, from: r0, to: r{}, pps: 10}}]}}
 events: [{}{{at_s: 5, crash: [{}], for_s: 0.1}}])",
                                        routers - 1, events, all);
-  return play(map.scenario(1, rest), kDelivery).loss_since(80);
+  return map.scenario(1, rest);
+}
+
+double loss_at_the_end(const scenario::Scenario& scenario, sim::Options options = {}) {
+  return play(scenario, kDelivery, std::move(options)).loss_since(80);
 }
 
 TEST(ALongLineWhoseClocksErrorsAddUp, DeliversOnceTheHostsAreSynchronised) {
-  EXPECT_LT(loss_at_the_end(", for_s: 5"), 0.02);
+  EXPECT_LT(loss_at_the_end(stairs(", for_s: 5"), {.operators_tolerance = 3s}), 0.02);
+}
+
+// A router that is 2.4 s from its synchronised host waits until it has slewed, unless the operator takes that for
+// right.
+TEST(ALongLineWhoseClocksErrorsAddUp, SealsThoughItsOperatorChecksTheTimeToTwoSeconds) {
+  const Outcome outcome = play(stairs(", for_s: 5"), kAgreement);
+  EXPECT_LT(outcome.loss_since(80), 0.02);
+  known_bug("operators-word", [&] { EXPECT_TRUE(outcome.passes_every_check_but({})); });
 }
 
 TEST(ALongLineWhoseClocksErrorsAddUp, DeliversFromEndToEnd) {
-  EXPECT_LT(loss_at_the_end(""), 0.02);
-  EXPECT_LT(loss_at_the_end("", 30, 350), 0.02);
+  EXPECT_LT(loss_at_the_end(stairs("")), 0.02);
+  EXPECT_LT(loss_at_the_end(stairs("", 30, 350)), 0.02);
 }
 
 // The server of all hosts of 20 but the first two is wrong. To save time the routers begin on stairs of 2.7 s.

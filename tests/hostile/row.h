@@ -137,7 +137,10 @@ class Row {
 
  private:
   void resume_if_all_wait() {
-    if (std::ranges::all_of(nodes, [](Node& node) { return !node.is_paused && node.router->needs_resume(); }))
+    const auto waits_with_cause = [](Node& node) {
+      return !node.is_paused && !node.start.is_whole && node.router->needs_resume();
+    };
+    if (std::ranges::all_of(nodes, waits_with_cause))
       nodes[0].give([](Router& router) { scenario::resume_if_due(router, 3, 0, /*may_begin_history=*/true); });
   }
 

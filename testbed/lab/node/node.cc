@@ -111,7 +111,7 @@ Instant Node::after_poll(Daemon& daemon) {
   if (is_due(next_news_, now, kNewsPeriod)) {
     tell_news(now);
     const bool is_first = self_ == RouterId{0};  // one word begins the history, and each clock needs its own
-    scenario::resume_if_due(daemon.router(), setup_.topology().size(), now, is_first);
+    scenario::resume_if_due(daemon.router(), setup_.topology().size(), now, is_first && !must_have_a_history());
   }
   if (daemon.config().batch > Duration::zero()) return Instant::max();
   const bool is_offering = customers_.offers_anything() && phase_ != Phase::kSealing;
@@ -137,6 +137,7 @@ void Node::apply(const Cue& cue) {
   wires_.apply(cue);
   customers_.apply(cue);
   compromise_.apply(cue);
+  note_restarts(cue);
   if (!cue.strikes(self_)) return;
   const int change = cue.begins ? 1 : -1;
   if (cue.is(Kind::kDrain)) drains_ += change;
@@ -146,6 +147,18 @@ void Node::apply(const Cue& cue) {
     wall_clock_offset_ += change * cue.event.step;
     clock_steps_ += change;
   }
+}
+
+void Node::note_restarts(const Cue& cue) {
+  const bool is_restart = cue.is(Kind::kCrash) || cue.is(Kind::kPardon);
+  const bool voids_mark = cue.event.reboot || cue.event.disk != scenario::Disk::kKept || cue.is(Kind::kClockStep);
+  if (!is_restart && !voids_mark) return;
+  for (const RouterId router : cue.targets.routers) may_have_lost_its_mark_[router] |= voids_mark;
+}
+
+// The operator's word would then hide that a plain restart has lost a history.
+bool Node::must_have_a_history() const {
+  return std::ranges::any_of(may_have_lost_its_mark_, [](const auto& router) { return !router.second; });
 }
 
 void Node::set_switches() {

@@ -1,6 +1,8 @@
 // tallyd-lab: the real daemon, wrapped in wires, customers, an attacker and a recorder, on a line to its launcher.
 #pragma once
 
+#include <map>
+
 #include "lab/node/compromise.h"
 #include "lab/node/customers.h"
 #include "lab/node/recorder.h"
@@ -38,6 +40,8 @@ class Node final : public Wrapper {
   void await_seals();
   void tell_news(double now);
   bool has_converged();
+  void note_restarts(const Cue& cue);
+  bool must_have_a_history() const;
 
   const Setup& setup_;
   RouterId self_;
@@ -56,6 +60,8 @@ class Node final : public Wrapper {
   int clock_steps_ = 0;
   int drains_ = 0;  // events in force
   int full_disks_ = 0;
+  std::map<RouterId, bool>
+      may_have_lost_its_mark_;  // of each router that an event has restarted, or given a wrong clock
 
   Phase phase_ = Phase::kWaiting;
   bool converged_ = false;
