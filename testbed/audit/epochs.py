@@ -3,7 +3,7 @@
 from collections import defaultdict
 from itertools import combinations
 
-from record import DELTA_S, REST_OF_WAIT_S, SEAL_WAIT_S, STOPS, as_of, covers, is_blame, to_be_sealed
+from record import DELTA_S, KNOWN, REST_OF_WAIT_S, SEAL_WAIT_S, STOPS, as_of, covers, is_blame, to_be_sealed
 
 # No document bounds the wait for a seal. A boot and a late record cost Δ each; this leaves room for several.
 SEALING_LIMIT_S = 5 * DELTA_S
@@ -27,6 +27,26 @@ def disagreement(run, epoch, one, other):
 
 
 def every_partition_goes_on_sealing(run):
+    for router, lives in run.lives.items():
+        times = [event["t"] for life in lives for event in life.all("epoch")]
+        for begin in range(int(run.start), int(run.end) - SEALING_LIMIT_S, DELTA_S):
+            end = begin + SEALING_LIMIT_S
+            if len(run.reachable(router, begin, end, run.compromised)) > 1:
+                problem = f"{router} sealed nothing from {run.at(begin)} to {run.at(end)}"
+                yield None if any(begin <= t <= end for t in times) else problem + known_cause(run, router, end)
+
+
+def known_cause(run, router, end):
+    """Of a gap that lasts until `end`. Each of these voids the open epochs, so the next seal takes a whole wait."""
+    since = end - SEAL_WAIT_S - 2 * DELTA_S
+    kinds = {event["event"] for life in run.lives[router] for event in life.events if since <= event["t"] <= end}
+    was_stopped = any(fault.touches(since, end) for fault in run.faults_of(router, STOPS + ("starve",)))
+    if was_stopped or kinds & {"caught_up", "resumed", "stalled", "lagging"}:
+        return f"{KNOWN}seal-gaps"
+    return f"{KNOWN}late-records-worse" if "stored" in kinds else ""
+
+
+def no_known_bug_stops_the_seals_for_over_32_s(run):
     """In each window a router makes a seal, or one of its epochs begins. A fault during their wait may void those."""
     for router, lives in run.lives.items():
         times = [t for life in lives for event in life.all("epoch") for t in (event["t"], as_of(event))]
@@ -34,7 +54,7 @@ def every_partition_goes_on_sealing(run):
             end = begin + SEALING_LIMIT_S
             sealed = any(begin <= t <= end for t in times)
             if len(run.reachable(router, begin, end + (0 if sealed else REST_OF_WAIT_S), run.compromised)) > 1:
-                yield None if sealed else f"{router} sealed nothing from {run.at(begin)} to {run.at(end)}"
+                yield None if sealed else f"{router} sealed nothing from {run.at(begin)} to {run.at(end + REST_OF_WAIT_S)}"
 
 
 def a_router_that_was_away_waits_before_it_seals(run):

@@ -18,6 +18,7 @@ REST_OF_WAIT_S = SEAL_WAIT_S - DELTA_S
 DEATHS = ("crash", "power_loss")
 STOPS = DEATHS + ("pause", "disk_full")
 BLAME = ("accused", "convicted")
+KNOWN = ", by the known issue "  # in a violation, before the name of a bug of the README
 
 
 def read_lines(path):

@@ -1,6 +1,7 @@
 """The promise audit passes a sound record, and each of its checks fails on a record doctored to break that promise."""
 
 import json
+import re
 import subprocess
 from pathlib import Path
 
@@ -168,6 +169,8 @@ DOCTORED = [
     ("evidence is verified", lambda r: setattr(r, "evidence", json.dumps({**VERDICT, "routers": ["b"]}))),
     ("routers in one partition", lambda r: r.change("a", "epoch", 87, 87, excluded="other")),
     ("every partition goes on sealing", lambda r: r.erase("a", "epoch", 70, 107)),
+    ("every partition goes on sealing", lambda r: r.erase("a", "epoch", 69, 85)),
+    ("no known bug stops the seals", lambda r: r.erase("b", "epoch", 54, 90)),
     ("a router that was away", lambda r: r.add("b", 51, "epoch", epoch=START + 31, excluded="x")),
     ("a router that was away", lambda r: r.faults.append({"t": START + 70, "until": START + 75, "kind": "pause", "routers": ["a"]})),
     ("a link comes up only after", lambda r: r.add("c", 52.2, "link_up", routers=["c", "b"])),
@@ -248,6 +251,12 @@ def test_a_sound_record_passes_and_tries_every_check(tmp_path):
     assert upkept.returncode == 0, upkept.stdout + upkept.stderr
     untried = [{line for line in run.stdout.splitlines() if line.startswith("untried")} for run in (result, upkept)]
     assert not set.intersection(*untried)
+
+
+def test_a_gap_in_the_seals_after_a_start_is_laid_to_its_known_issue(tmp_path):
+    said = Record().audit(tmp_path).stdout
+    assert "known   4  every partition goes on sealing" in said
+    assert re.search(r"b sealed nothing from .*, by the known issue seal-gaps", said)
 
 
 @pytest.mark.parametrize("routers, holds", [(["x"], True), (["a", "x", "c"], True), (["a", "b", "c"], False)])
