@@ -6,7 +6,7 @@ from bisect import bisect_left
 from collections import Counter, defaultdict
 from itertools import combinations
 
-from record import BLAME, FAILURES, FOREVER, REST_OF_WAIT_S, covered, kind, links_of, named
+from record import BLAME, FAILURES, FOREVER, KNOWN, REST_OF_WAIT_S, covered, kind, links_of, named
 
 # The limits. All were taken from the documents before the first run.
 HARM, HARM_S, MINUTE = 0.02, 30, 60  # the brief
@@ -336,10 +336,16 @@ def sealing_goes_on(r):
     for life in r.lives:
         router = life["router"]
         for start in range(int(life["t"]) + RETURN_S, int(min(life["until"], r.end)) - SEAL_S, SEAL_S) if router in r.correct else []:
-            sealed = bool(r.seals_of(router, start, start + SEAL_S))
-            until = min(start + SEAL_S + (0 if sealed else REST_OF_WAIT_S), r.end)  # a fault during their wait may void its epochs
-            if len(r.island(router, r.working_links(start, until))) > 1 and not r.during(start, until, ["clock_back"]):
-                yield sealed, f"{router} sealed nothing in the 15 s from {r.when(start)}"
+            def must_seal(until):
+                return len(r.island(router, r.working_links(start, until))) > 1 and not r.during(start, until, ["clock_back"])
+
+            end, text = start + SEAL_S, f"{router} sealed nothing in the %d s from {r.when(start)}"
+            waits = KNOWN + "waits-for-the-operator" if r.during(start, end, ["must_wait"]) else ""
+            if must_seal(end):
+                yield bool(r.said("epoch", by=router, since=start, until=end)), text % SEAL_S + (waits or r.cause_of_gap(router, end))
+            # Only the wait for the operator explains more. A fault during their wait may void its epochs.
+            if not r.seals_of(router, start, end) and must_seal(min(end + REST_OF_WAIT_S, r.end)):
+                yield False, text % (SEAL_S + REST_OF_WAIT_S) + waits
 
 
 @promise(19)

@@ -63,12 +63,12 @@ def verdicts(m: Mesh) -> None:
     finish(m, 55)
 
 
-@play(184)
+@play(214)
 def power_cut(m: Mesh) -> None:
     """All routers are stopped for a while. Then all hosts lose power, and z stays away, while p1 attacks.
-    At last all come back with empty disks, eight days after the mesh was made."""
+    At last all come back with empty disks: on the day that the mesh was made, and again eight days later."""
     m.build(real_disks=True, compromised=["p1"])
-    m.traffic(179, [each for each in USUAL if "z" not in (each["ingress"], each["egress"])] + [stream("by", "b", "y")])
+    m.traffic(209, [each for each in USUAL if "z" not in (each["ingress"], each["egress"])] + [stream("by", "b", "y")])
     m.at(3)
     with m.partition("z"):
         hold(m.crashed(*m.routers, how=signal.SIGTERM), 15)
@@ -93,15 +93,16 @@ def power_cut(m: Mesh) -> None:
         expect(m, 68, ["y"], "show exclusions", says="(accused|convicted):.*p1")
     m.order("p1", "none")
     m.at(105 + 2 * REST_OF_WAIT_S)
-    with m.crashed(*m.routers, disk="empty"):
-        m.ntp = 8 * 86400
-        m.clocks = dict.fromkeys(m.routers, m.ntp)
-    with m.fault("must_wait", m.routers, row=70):
-        time.sleep(18)
-        expect(m, 70, ["a"], "show exclusions", 3)
+    for days in (0, 8):
+        with m.crashed(*m.routers, disk="empty"):
+            m.ntp = days * 86400
+            m.clocks = dict.fromkeys(m.routers, m.ntp)
+        with m.fault("must_wait", m.routers, row=70):
+            time.sleep(25)  # a mesh that took itself for new would seal by then
+            expect(m, 70, ["a"], "show exclusions", 3)
     expect(m, 70, ["a"], "resume")
     hold(m.fault("must_seal", others, row=70), 15)
-    m.at(180)
+    m.at(213)
 
 
 @play(195)

@@ -97,6 +97,10 @@ def demanded(r: Record, row: int) -> Cases:
             waits = not seals and "tally resume" in alarms(r, router, during["t"])
             yield (waits if during["kind"] == "must_wait" else bool(seals),
                    f"{router} sealed {len(seals)} epochs from {r.when(during['t'])}; it waited with an alarm: {waits}")
+            if during["kind"] == "must_seal":
+                yield (any(seal["t"] <= during["until"] for seal in seals),
+                       f"{router} made no seal from {r.when(during['t'])} to {r.when(during['until'])}"
+                       + (r.cause_of_gap(router, during["until"]) if seals else ""))
     for note in r.notes("wires", row=row):
         if note["t"] > r.notes("traffic")[0]["until"]:
             yield False, "the rig's fault: the play has outlasted its traffic"
