@@ -14,7 +14,7 @@ Each page opens with its `State`. To list the pages of one class:
     grep -l 'State:.*not reached' journal/bugs/open/*.md
 
 [The known issues](../../README.md#known-issues) lists those that are open, and each has a `Known issue` line.
-One that is impossible or no fault stays there until a second reader has checked the argument. It then has a `Limit` line, and a row in [the limits](../../docs/reference/limits.md#what-no-fix-can-change).
+One that is impossible or no fault moves to their last group once a second reader has checked the argument. It then has a `Limit` line, and a row in [the limits](../../docs/reference/limits.md#what-no-fix-can-change).
 Both kinds keep a test that is expected to fail. A page whose remainder is another bug names that one after its `State`, with "What is left is".
 
 ## A second reader

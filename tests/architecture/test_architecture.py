@@ -6,6 +6,7 @@ import subprocess
 from pathlib import Path
 
 import pytest
+from known_bug import known_bug
 
 ROOT = Path(__file__).parents[2]
 BIN = Path(os.environ.get("TALLYMESH_BIN", ROOT / "build" / "bin"))
@@ -78,6 +79,12 @@ def test_a_core_folder_includes_only_those_before_it_but_for_a_list():
     assert upward_includes() == {line for line in UPWARD_INCLUDES.read_text().splitlines() if not line.startswith("#")}
 
 
+def test_a_core_folder_includes_only_those_before_it():
+    assert len(upward_includes()) <= 11
+    with known_bug("core-outgrew-its-rules"):
+        assert upward_includes() == set()
+
+
 def data_plane():
     folders = (ROOT / "src/core" / name for name in ("boundary", "dataplane"))
     return {path: path.read_text() for folder in folders for path in folder.rglob("*.*")}
@@ -112,6 +119,11 @@ def test_the_data_plane_uses_no_public_key_and_parses_no_message():
 def test_the_data_plane_and_the_boundary_keep_within_their_caps(folder, most):
     texts = (text for path, text in data_plane().items() if path.is_relative_to(ROOT / "src/core" / folder))
     assert 0 < sum(len(text.splitlines()) for text in texts) <= most
+
+
+def test_the_two_together_keep_within_the_first_cap():
+    with known_bug("core-outgrew-its-rules"):
+        assert sum(len(text.splitlines()) for text in data_plane().values()) <= 12_500
 
 
 def test_no_folders_include_each_other_in_a_circle():

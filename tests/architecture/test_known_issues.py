@@ -39,10 +39,11 @@ def test_each_bug_whose_test_is_expected_to_fail_has_a_page_that_calls_it_a_know
     assert sorted([*ISSUES, *LIMITS]) == sorted(marked())
 
 
-def test_the_readme_lists_each_known_issue_once_and_nothing_else():
-    text = section("README.md", "Known issues")
-    assert sorted(re.findall(r"^- \[[^]]+\]\(journal/bugs/open/([\w-]+)\.md\)$", text, re.M)) == sorted(ISSUES)
-    assert set(re.findall(r"journal/bugs/(?:\w+/)?([\w-]+)\.md", text)) - {"README"} == ISSUES
+def test_the_readme_lists_each_known_issue_and_each_limit_once_and_nothing_else():
+    parts = section("README.md", "Known issues").split("<summary>What no fix can change</summary>")
+    for text, bugs in zip(parts, (ISSUES, LIMITS), strict=True):
+        assert sorted(re.findall(r"^- \[[^]]+\]\(journal/bugs/open/([\w-]+)\.md\)$", text, re.M)) == sorted(bugs)
+        assert set(re.findall(r"journal/bugs/(?:\w+/)?([\w-]+)\.md", text)) - {"README"} == bugs
 
 
 def test_the_manual_has_one_whole_row_for_each_limit_and_no_other():

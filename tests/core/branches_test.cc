@@ -6,6 +6,7 @@
 #include <random>
 
 #include "core/keeper.h"
+#include "known_bug.h"
 
 namespace tallymesh::verdict {
 namespace {
@@ -69,10 +70,12 @@ TEST(AnAuthorThatDatesEveryVersionFarAhead, MakesARouterKeepFew) {
   for (uint32_t turn = 1; turn <= 600; ++turn) keeper.keep(version_of({1 + turn / 150, 0}, turn, kNow + 3600 + turn));
   keeper.run(1);
   EXPECT_LE(keeper.ledger.records().size(), limits::kBranches * (kLongestLead + 1));
+  known_bug("seal-gaps", [&] { EXPECT_LE(keeper.ledger.records().size(), 48); });
 }
 
 // Each router gets the same versions at times of its own, and prunes as it goes.
 TEST(Routers, SealWhatAllVersionsOfASlotComeToWhateverTheirDatesAndOrder) {
+  size_t fewest_seals_in_80_s = SIZE_MAX;
   for (uint32_t seed = 0; seed < 40; ++seed) {
     std::mt19937 dice(seed);
     const auto below = [&](uint32_t limit) { return static_cast<uint32_t>(dice() % limit); };
@@ -91,6 +94,7 @@ TEST(Routers, SealWhatAllVersionsOfASlotComeToWhateverTheirDatesAndOrder) {
     keeper.step_clock(0s);
     for (uint32_t second = 0; second < 160; ++second, keeper.run(1), keeper.flush()) {
       for (auto [at, end] = arrivals.equal_range(second); at != end; ++at) keeper.keep(at->second);
+      if (second == 80) fewest_seals_in_80_s = std::min(fewest_seals_in_80_s, keeper.sealed.size());
       if (second < 8) continue;
       const Epoch due = Epochs::due_at(kNow + second);  // most are skipped, for versions that wait for their dates
       ASSERT_EQ(ExcludedSet(keeper.ledger.records(), 2, due).digest(), ExcludedSet(all, 2, due).digest()) << seed;
@@ -103,6 +107,7 @@ TEST(Routers, SealWhatAllVersionsOfASlotComeToWhateverTheirDatesAndOrder) {
     const auto is_of_b = [](const auto& entry) { return entry.second.author() == RouterId{1}; };
     EXPECT_LE(std::ranges::count_if(keeper.ledger.records(), is_of_b), limits::kBranches);
   }
+  known_bug("late-records-worse", [&] { EXPECT_GE(fewest_seals_in_80_s, 65); });
 }
 
 }  // namespace

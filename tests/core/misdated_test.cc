@@ -3,6 +3,7 @@
 
 #include "control/ledger/branches.h"
 #include "core/keeper.h"
+#include "known_bug.h"
 
 namespace tallymesh::verdict {
 namespace {
@@ -245,6 +246,19 @@ TEST(AnothersVerdictWithoutBlame, IsInEveryWholeSealThoughNoneWasMadeAroundItsDa
   for (int round = 0; round < 7; ++round) seals.merge(next_seals(keeper));
   seals.erase(ExcludedSet({}, 2, kNow, {route({1})}).digest());
   EXPECT_EQ(seals, what_it_excludes(keeper));
+}
+
+TEST(AnothersVerdictWithoutBlame, StopsNoSealByADateThatTheMeshHasNeverSeen) {
+  Keeper keeper;
+  keeper.step_clock(-50s);
+  keeper.keep(declaration({1, 2}));
+  next_seals(keeper);
+  std::vector<size_t> seals;
+  for (int round = 0; round < 6; ++round) {
+    next_seals(keeper);
+    seals.push_back(keeper.sealed.size());
+  }
+  known_bug("late-records-worse", [&] { EXPECT_THAT(seals, testing::Each(kSpell)); });
 }
 
 TEST(AnothersVerdictWithoutBlame, StopsNoSealButThoseJustBeforeItsDateAndNoneOnceItsAuthorIsDeferred) {

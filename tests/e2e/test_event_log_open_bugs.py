@@ -35,7 +35,7 @@ def test_a_verdict_that_was_passed_on_is_in_the_events_when_its_router_crashes(m
         assert logged == VERDICT
 
 
-def test_a_verdict_ends_after_it_began_or_the_clocks_are_said_to_have_gone_back(tmp_path: Path) -> None:
+def test_a_verdict_ends_after_it_began_though_the_clocks_have_gone_back(tmp_path: Path) -> None:
     with Mesh(tmp_path, {"a-b": 1, "b-c": 1, "a-c": 1}) as ring:
         a, b, c = ring
         ring.start()
@@ -55,4 +55,4 @@ def test_a_verdict_ends_after_it_began_or_the_clocks_are_said_to_have_gone_back(
         eventually(lambda: all(router.events("readmitted") for router in ring), "the verdict to end", 60)
         told = tally("explain", *sockets, check=False).stdout
         began, ended, rest = re.findall(r"unstable from (.{19})\S* until (.{19})(.*)", told)[-1]
-        assert (began > ended) == ("The clock was set back" in rest)
+        assert began <= ended and "The clock was set back" not in rest

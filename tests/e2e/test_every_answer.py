@@ -126,6 +126,8 @@ def scrape(mesh: KnownMesh, name: str) -> dict[str, float]:
     assert culprits == mesh.convicts if name in mesh.majority() else culprits <= mesh.convicts, name
     count = series.get('tallymesh_exclusions{verdict="convicted"}')
     assert count == (len(culprits) or None if name in mesh.catching_up else len(culprits)), name
+    waits = {one.split('"')[1] for one in series if one.startswith("tallymesh_needs_resume{") and series[one]}
+    assert waits <= ({"history"} if name in mesh.catching_up else set()), name
     return series
 
 

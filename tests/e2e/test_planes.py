@@ -12,7 +12,10 @@ from test_threads import Transfer
 RING = {"a-m": 1, "m-z": 1, "a-n": 2, "n-z": 2}
 PTRACE_DETACH, PTRACE_SEIZE, PTRACE_INTERRUPT, WAIT_FOR_THREADS = 17, 0x4206, 0x4207, 0x40000000
 
-needs_a_spare_core = pytest.mark.skipif(len(os.sched_getaffinity(0)) <= 4, reason="four cores may all carry packets")
+CORES = len(os.sched_getaffinity(0))
+SPARE_A_CORE = {} if CORES > 4 else {"threads": 2, "min_threads": 1}  # by default, four cores may all carry packets
+
+needs_a_spare_core = pytest.mark.skipif(CORES <= 2, reason="two cores both carry packets")
 
 
 def control_threads(router):
@@ -46,17 +49,17 @@ def verdicts(mesh):
 @needs_a_spare_core
 @pytest.mark.parametrize("settings, threads", [({}, 1), ({"threads": 1, "min_threads": 1}, 0), ({"batch_ms": 5}, 0)])
 def test_control_has_a_thread_unless_the_router_is_to_share_its_core(tmp_path, settings, threads):
-    with Mesh(tmp_path, {"a-z": 1}, **settings) as mesh:
+    with Mesh(tmp_path, {"a-z": 1}, **SPARE_A_CORE | settings) as mesh:
         mesh.start()
         assert len(control_threads(mesh["a"])) == threads
 
 
 @needs_root
 @needs_a_spare_core
-@pytest.mark.parametrize("cores, threads", [(4, 0), (5, 1)])
-def test_control_takes_no_core_from_the_threads_that_carry_packets(tmp_path, cores, threads):
-    all_cores = os.sched_getaffinity(0)
-    with Mesh(tmp_path, {"a-z": 1}) as mesh:
+@pytest.mark.parametrize("threads", [0, 1])
+def test_control_takes_no_core_from_the_threads_that_carry_packets(tmp_path, threads):
+    all_cores, cores = os.sched_getaffinity(0), SPARE_A_CORE.get("threads", 4) + threads
+    with Mesh(tmp_path, {"a-z": 1}, **SPARE_A_CORE) as mesh:
         os.sched_setaffinity(0, sorted(all_cores)[-cores:])
         try:
             mesh.start()
@@ -68,7 +71,7 @@ def test_control_takes_no_core_from_the_threads_that_carry_packets(tmp_path, cor
 @needs_root
 @needs_a_spare_core
 def test_a_router_whose_control_plane_hangs_has_failed_and_comes_back(tmp_path):
-    with Mesh(tmp_path, RING) as mesh:
+    with Mesh(tmp_path, RING, **SPARE_A_CORE) as mesh:
         a, m, z = mesh["a"], mesh["m"], mesh["z"]
         mesh.start()
         with Stream(a, z) as stream:
@@ -85,7 +88,7 @@ def test_a_router_whose_control_plane_hangs_has_failed_and_comes_back(tmp_path):
 @needs_root
 @needs_a_spare_core
 def test_the_threads_bear_questions_reloads_and_a_failure_under_load(tmp_path):
-    with Mesh(tmp_path, RING, dead_time_ms=2000) as mesh:  # a sanitizer slows it severalfold
+    with Mesh(tmp_path, RING, dead_time_ms=2000, **SPARE_A_CORE) as mesh:  # a sanitizer slows it severalfold
         a, m, z = mesh["a"], mesh["m"], mesh["z"]
         mesh.start()
         with Transfer(a, z) as there, Stream(z, a) as back:

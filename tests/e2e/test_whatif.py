@@ -1,10 +1,12 @@
 """`tally whatif` forecasts from a mesh's own traffic, and the simulator takes a mesh file."""
 import json
+import time
 from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
 
 import pytest
+from known_bug import known_bug
 from labs import Lab, scenario_file, tally, wait_until
 from small_mesh import NAMES, SmallMesh, mesh  # noqa: F401
 
@@ -13,17 +15,23 @@ Json = dict[str, Any]
 LINKS = {"ab": (1, 4), "bc": (1, 4), "cd": (1, 4), "ae": (5, 4), "ed": (5, 1), "fd": (1, 4), "fe": (9, 4), "cg": (1, 4)}
 STREAMS = {"acme": ("a", "d", 120), "globex": ("f", "d", 30), "initech": ("d", "g", 30)}
 ACME_MBPS = 0.42
+THIN_LINKS = LINKS | {"ed": (5, 0.3), "fe": (9, 0.8)}  # the detour is the same, and acme fills half of its link ef
+
+
+def lab_of(folder: Path, links: dict[str, tuple[int, float]], **acme: int) -> Lab:
+    wires = [{"ends": list(ends), "cost": cost, "delay_ms": 2, "capacity_mbps": mbps}
+             for ends, (cost, mbps) in links.items()]
+    streams = [{"name": name, "from": source, "to": sink, "pps": pps, **(acme if name == "acme" else {})}
+               for name, (source, sink, pps) in STREAMS.items()]
+    file = scenario_file(folder, topology={"routers": [{"name": name} for name in "abcdefg"], "links": wires},
+                         protocol={"k": 2, "max_compromised": 1, "dead_time_ms": 2000},
+                         traffic={"pps_per_router": 0, "streams": streams})
+    return Lab(file, folder / "lab")
 
 
 @pytest.fixture
 def lab(tmp_path: Path) -> Iterator[Lab]:
-    links = [{"ends": list(ends), "cost": cost, "delay_ms": 2, "capacity_mbps": mbps}
-             for ends, (cost, mbps) in LINKS.items()]
-    streams = [{"name": name, "from": source, "to": sink, "pps": pps} for name, (source, sink, pps) in STREAMS.items()]
-    file = scenario_file(tmp_path, topology={"routers": [{"name": name} for name in "abcdefg"], "links": links},
-                         protocol={"k": 2, "max_compromised": 1, "dead_time_ms": 2000},
-                         traffic={"pps_per_router": 0, "streams": streams})
-    with Lab(file, tmp_path / "lab") as running:
+    with lab_of(tmp_path, LINKS) as running:
         yield running
 
 
@@ -52,6 +60,10 @@ def losers(answer: Json) -> dict[str, tuple[str, list[str]]]:
     return {row["from"] + row["to"]: (row["cause"], row["customers"]) for row in answer["losses"]}
 
 
+def loads(lab: Lab) -> dict[str, float]:
+    return {name + one["name"]: 100 * one["load"] for name in "abcdefg" for one in lab.status(name)["neighbors"]}
+
+
 def test_each_links_load_is_within_ten_points_of_what_a_drain_then_does(lab: Lab) -> None:
     answer = whatif_until(["--lab", lab.folder, "--drain", "b"],
                           lambda one: len(then(one)) == 5 and one["moved_mbps"] == pytest.approx(ACME_MBPS, rel=0.1))
@@ -61,11 +73,47 @@ def test_each_links_load_is_within_ten_points_of_what_a_drain_then_does(lab: Lab
 
     def is_as_forecast() -> bool:
         """The stream is only a tenth of each link that it leaves or joins, so it must be seen to have moved too."""
-        loads = {name + one["name"]: 100 * one["load"] for name in "abcdefg" for one in lab.status(name)["neighbors"]}
-        has_moved = loads["ab"] < 2 and loads["ed"] < 2 and loads["ef"] > 8
-        return has_moved and all(abs(load - then(answer).get(link, 0)) <= 10 for link, load in loads.items())
+        now = loads(lab)
+        has_moved = now["ab"] < 2 and now["ed"] < 2 and now["ef"] > 8
+        return has_moved and all(abs(load - then(answer).get(link, 0)) <= 10 for link, load in now.items())
 
     wait_until(is_as_forecast)
+
+
+def forecast_and_drain(lab: Lab) -> dict[str, float]:
+    """Returns once acme has left b. A new stream's rate is understated for some seconds, so it first waits for that."""
+    answer = whatif_until(["--lab", lab.folder, "--drain", "b"],
+                          lambda one: len(then(one)) == 5 and one["moved_mbps"] == pytest.approx(ACME_MBPS, rel=0.03))
+    assert (answer["exit"], set(then(answer))) == (0, {"ae", "ef", "fd", "dc", "cg"})
+    lab.do({"drain": ["b"]})
+    wait_until(lambda: loads(lab)["ab"] < 2)
+    return then(answer)
+
+
+def misses(lab: Lab, forecast: dict[str, float]) -> dict[str, float]:
+    """The loads that are over 10 points off, or 2.5 on a wide link that acme leaves or joins, at any time in 2 s.
+    A load is a moving average, so at one moment it matches any forecast that is too low."""
+    missed, end = {}, time.monotonic() + 2
+    while time.monotonic() < end:
+        missed |= {link: load for link, load in loads(lab).items()
+                   if abs(load - forecast.get(link, 0)) > (2.5 if link in ("ab", "bc", "ae") else 10)}
+        time.sleep(0.1)
+    return missed
+
+
+def test_a_thin_links_load_settles_within_ten_points_of_the_forecast(tmp_path: Path) -> None:
+    with lab_of(tmp_path, THIN_LINKS, pps=40, size=1280) as lab:
+        forecast = forecast_and_drain(lab)
+        wait_until(lambda: not misses(lab, forecast))
+
+
+def test_it_does_so_for_small_packets_too(tmp_path: Path) -> None:
+    with lab_of(tmp_path, THIN_LINKS) as lab:
+        forecast = forecast_and_drain(lab)
+        wait_until(lambda: loads(lab)["ef"] > forecast["ef"])
+        missed = misses(lab, forecast) | misses(lab, forecast)
+    with known_bug("whatif-omits-datagram-headers"):
+        assert missed == {}, forecast
 
 
 def test_it_says_who_loses_and_why_and_ranks_the_routers(lab: Lab) -> None:

@@ -226,6 +226,9 @@ traffic: {pps_per_router: 0, streams: [{name: acme, customer: acme, from: a, to:
   EXPECT_THAT(left_out, testing::IsSubsetOf({"", "without the records of x", "without the records of x, y"}));
   EXPECT_THAT(left_out, testing::Contains("without the records of x, y"));
   EXPECT_GE(outcome.epochs_sealed_since(25), 24);
+  known_bug("late-records-worse", [&] {
+    EXPECT_THAT(left_out, testing::ElementsAre("", "without the records of x", "without the records of x, y"));
+  });
 }
 
 // One declaration, dated so far from now. The rest of each seal has a correct router's verdict on a link.

@@ -183,6 +183,9 @@ TEST_P(AMeshThatStepsToItsHostsTime, TakesBackRoutersThatRestartWithOrWithoutThe
       EXPECT_TRUE(event.event() != "alarm" || second_of(outcome, t) < 50 || is_due) << router << ": " << event.detail();
     }
   }
+  known_bug("operators-word", [&] {
+    for (const auto& [t, event] : outcome.events("alarm")) EXPECT_LT(second_of(outcome, t), 50) << event.detail();
+  });
 }
 
 INSTANTIATE_TEST_SUITE_P(BySeconds, AMeshThatStepsToItsHostsTime, testing::Values(-900'000'000, -4, 4, 3600));
