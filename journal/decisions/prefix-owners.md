@@ -44,7 +44,7 @@ It changes again when they do.
 A withdrawal takes about 15 bytes, and each prefix its text and 2. They stay, since an old certificate never expires. If they do not all fit into 128 KiB, the oldest are left out, the prefixes within an aggregate before those, and `keygen` warns.
 A gateway within an aggregate that has others' prefixes in it costs one more lookup. Neither that nor the time of `keygen` was measured.
 
-A prefix that goes to nobody stays with an owner that does not reload, and so does one whose new owner no running router knows. Both are in [the limits](../../docs/reference/limits.md#what-a-verdict-can-say).
+A prefix that went to nobody stayed with an owner that did not reload, and so did one whose new owner no running router knew. So [the old owner's neighbours bear the withdrawal too](../bugs/fixed/prefix-kept.md).
 
 ## Details from the manual
 

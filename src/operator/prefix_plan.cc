@@ -42,6 +42,7 @@ class PrefixPlanner {
       : routers_(routers),
         issued_(issued),
         borne_(routers.size()),
+        relayed_(routers.size()),
         holes_(routers.size()),
         successors_(routers.size()) {
     for (size_t place = 0; place < routers.size(); ++place) {
@@ -59,8 +60,7 @@ class PrefixPlanner {
 
   PrefixPlan finish() && {
     for (size_t place = 0; place < routers_.size(); ++place) {
-      if (!fill(routers_[place].terms, borne_[place], holes_[place], successors_[place]))
-        plan_.full.push_back(routers_[place].terms.name);
+      if (!fill(place)) plan_.full.push_back(routers_[place].terms.name);
     }
     return std::move(plan_);
   }
@@ -112,10 +112,15 @@ class PrefixPlanner {
   }
 
   // To those that now get its packets. And to the former owner, or the folder would forget it while there are none.
+  // And to its neighbours: no packet reaches it but through one of them, so every ingress has that certificate.
   void hand_out(const Claim& claim, uint32_t since) {
     const auto prefix = wire::Prefix::parse(claim.second);
     if (!prefix) return;
-    if (places_.contains(claim.first)) borne_[places_.at(claim.first)][claim] = since;
+    if (const auto former = places_.find(claim.first); former != places_.end()) {
+      borne_[former->second][claim] = since;
+      for (const auto& link : routers_[former->second].terms.links)
+        relayed_[places_.at(number(link.neighbor))][claim] = since;
+    }
     const Holders* heirs = holders_of(prefix->address, prefix->length, true);
     for (const size_t place : heirs ? heirs->places : std::set<size_t>()) borne_[place][claim] = since;
     if (heirs) note_successor(claim, wire::Prefix::covering(prefix->address, heirs->length));
@@ -136,7 +141,8 @@ class PrefixPlanner {
       note_hole(prefix, text);
       orphans_.any_match(prefix.address, [&](const Orphans& orphans) {
         for (const auto& [claim, since] : orphans.claims) {
-          if (orphans.length >= prefix.length || (had.contains(text) && !bore.contains(claim))) continue;
+          const bool is_concerned = !had.contains(text) || bore.contains(claim) || relayed_[place].contains(claim);
+          if (orphans.length >= prefix.length || !is_concerned) continue;
           borne_[place][claim] = since;
           note_successor(claim, prefix);
         }
@@ -162,13 +168,10 @@ class PrefixPlanner {
     }
   }
 
-  // The latest withdrawals come first, as the others' routers have had longer to reload. False unless all fits.
-  static bool fill(CertificateTerms& terms, const Withdrawn& borne, const std::set<std::string>& holes,
-                   const std::set<std::string>& successors) {
-    if (borne.empty() && holes.empty()) return true;
+  // The latest come first, as the others' routers have had longer to reload.
+  static bool add_withdrawals(CertificateTerms& terms, const Withdrawn& borne, Room& room) {
     std::map<std::pair<uint32_t, uint32_t>, std::vector<std::string>, std::greater<>> groups;
     for (const auto& [claim, since] : borne) groups[{since, claim.first}].push_back(claim.second);
-    Room room(terms);
     for (const auto& [group, prefixes] : groups) {
       for (const std::string& prefix : prefixes) {
         const bool is_first = &prefix == &prefixes.front();
@@ -179,15 +182,25 @@ class PrefixPlanner {
         last.add_prefixes(prefix);
       }
     }
-    for (const std::string& prefix : holes) {
+    return true;
+  }
+
+  // False unless all fits. What it bears only as a neighbour comes last.
+  bool fill(size_t place) {
+    if (borne_[place].empty() && holes_[place].empty() && relayed_[place].empty()) return true;
+    CertificateTerms& terms = routers_[place].terms;
+    Room room(terms);
+    if (!add_withdrawals(terms, borne_[place], room)) return false;
+    for (const std::string& prefix : holes_[place]) {
       if (!room.take(prefix)) return false;
       terms.more_specifics.push_back(prefix);
     }
-    for (const std::string& prefix : successors) {
+    for (const std::string& prefix : successors_[place]) {
       if (!room.take(prefix)) return false;
       terms.successors.push_back(prefix);
     }
-    return true;
+    std::erase_if(relayed_[place], [&](const auto& one) { return borne_[place].contains(one.first); });
+    return add_withdrawals(terms, relayed_[place], room);
   }
 
   std::vector<MeshRouter>& routers_;
@@ -197,6 +210,7 @@ class PrefixPlanner {
   Withdrawn withdrawn_;
   wire::PrefixTable<Orphans> orphans_;  // those of them that nobody has now
   std::vector<Withdrawn> borne_;        // by place
+  std::vector<Withdrawn> relayed_;      // likewise, those of its neighbours
   std::vector<std::set<std::string>> holes_;
   std::vector<std::set<std::string>> successors_;
   PrefixPlan plan_;

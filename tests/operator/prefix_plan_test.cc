@@ -90,6 +90,26 @@ TEST_F(PrefixPlanTest, TheFolderRemembersAPrefixThatIsNobodysForAWhile) {
   EXPECT_THAT(owners_of(customer), ElementsAre("c"));
 }
 
+TEST_F(PrefixPlanTest, APrefixLeavesAnOwnerThatDoesNotReloadThoughItsNewOwnerIsUnknown) {
+  run({{"b", {wide}}, {"c", {}}});
+  reload({"b", "hub"});
+  run({{"b", {}}, {"c", {wide}}});
+  reload({"hub"});
+  EXPECT_THAT(owners_of(customer), IsEmpty());
+}
+
+TEST_F(PrefixPlanTest, APrefixThatGoesToNobodyLeavesAnOwnerThatDoesNotReloadAndCanComeBack) {
+  run({{"b", {wide}}});
+  reload({"b", "hub"});
+  run({{"b", {}}});
+  EXPECT_THAT(run({{"b", {}}}).updated, IsEmpty());
+  reload({"hub"});
+  EXPECT_THAT(owners_of(customer), IsEmpty());
+  run({{"b", {wide}}});
+  reload({"b"});
+  EXPECT_THAT(owners_of(customer), ElementsAre("b"));
+}
+
 TEST_F(PrefixPlanTest, OwnersThatStayLoseNothingWhileTheyHaveYetToReload) {
   run({{"b", {wide, "10.2.0.0/16"}}, {"c", {wide}}, {"d", {wide}}, {"e", {}}});
   reload({"b", "c", "d"});
@@ -134,7 +154,7 @@ TEST_F(PrefixPlanTest, AReplacedKeyKeepsThePrefixThatHasComeBack) {
 
 TEST_F(PrefixPlanTest, RemovingAnAggregateChangesNoRouterWithinIt) {
   run({{"b", {wide}}, {"c", {narrow}}});
-  EXPECT_THAT(run({{"b", {}}, {"c", {narrow}}}).updated, ElementsAre("b"));
+  EXPECT_THAT(run({{"b", {}}, {"c", {narrow}}}).updated, ElementsAre("hub", "b"));
 }
 
 TEST_F(PrefixPlanTest, AnAggregateKnowsOfTheSitesWithinItThatTheMapLacks) {
