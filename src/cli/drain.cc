@@ -130,7 +130,7 @@ void add_drain_command(CLI::App& app, int& status) {
   auto* wait = command->add_flag("--wait", request->wait, "Return once the traffic has left; status 1 if it does not");
   add_duration(*command, "--timeout", request->timeout_s, "For --wait [30s]")->needs(wait->excludes(undo));
   command->add_flag("--json", request->json, "Print JSON");
-  command->callback([request, &status, target = add_target(*command)] { status = drain(*request, *target); });
+  command->callback([request, &status, target = add_target_to_change(*command)] { status = drain(*request, *target); });
 }
 
 }  // namespace tallymesh::cli

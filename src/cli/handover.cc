@@ -11,7 +11,7 @@ Json Handover::json() const {
   const auto or_null = [](const std::string& text) { return text.empty() ? Json() : Json(text); };
   return {{"router", or_null(router)}, {"generation", generation == 0 ? Json() : Json(generation)},
           {"file", or_null(file)},     {"taken_by", answers.routers()},
-          {"silent", answers.silent},  {"not_confirmed", not_reached},
+          {"silent", answers.silent},  {"not_confirmed", reach.missing_json()},
           {"was_known", was_known},    {"router_folder", or_null(router_folder)}};
 }
 
@@ -27,7 +27,7 @@ void print_handover(const Handover& done) {
         done.file.string(), done.router, done.generation));
   }
   print_line(fmt::format("{} is pardoned: {}its old key is dead, and so is all evidence that names it. {}", done.router,
-                         done.not_reached.empty() ? "" : "where that has arrived, ", takers_text(done.answers)));
+                         done.reach.is_whole() ? "" : "where that has arrived, ", takers_text(done.answers)));
 }
 
 void print_next_steps(const Handover& done) {

@@ -1,7 +1,7 @@
 // What `tally pardon` tells of a pardon that routers have taken, in words or as JSON.
 #pragma once
 
-#include "cli/incident/mesh.h"
+#include "cli/incident/confirmation.h"
 
 namespace tallymesh::cli {
 
@@ -11,7 +11,7 @@ struct Handover {
   uint32_t generation = 0;  // the first that stays alive
   std::filesystem::path file;
   incident::Answers answers;
-  incident::Names not_reached;
+  incident::Confirmation reach;
   bool was_known = false;
   // Only if it was signed just now.
   incident::Names upheld;

@@ -58,7 +58,7 @@ class SignatureSurvey {
   // Returns the operator's key that it has. Safe from several threads.
   Json ask(const incident::Contact& router) {
     const pb::Status map = incident::status_in(router.client.status(/*full=*/true));
-    const Json reply = router.client.call({{"command", "signed"}});
+    const Json reply = router.client.call({{"command", "signed"}, {"of_probes", true}});
     const std::string its_key = reply.at("key");
     const std::scoped_lock lock(mutex_);
     for (const char* kind : {"certificates", "pardons", "orders"}) {
@@ -134,7 +134,7 @@ std::vector<pb::Signed> certificates_held_by(const incident::Mesh& mesh) {
   std::mutex mutex;
   std::set<std::string> seen;
   std::vector<pb::Signed> all;
-  mesh.ask([&](const incident::Contact& router) {
+  const incident::Answers asked = mesh.ask([&](const incident::Contact& router) {
     const Json reply = router.client.call({{"command", "signed"}});
     const std::scoped_lock lock(mutex);
     for (const Json& hex : reply.at("certificates")) {
@@ -142,6 +142,7 @@ std::vector<pb::Signed> certificates_held_by(const incident::Mesh& mesh) {
     }
     return Json();
   });
+  asked.require_any("which certificates it holds");
   return all;
 }
 

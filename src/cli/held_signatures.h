@@ -20,7 +20,7 @@ struct HeldSignatures {
 HeldSignatures ask_for_signatures(const Target& target, const std::filesystem::path& keys, const wire::OperatorKey& key,
                                   size_t needed = 0, const wire::SignatureIds& retirements = {});
 
-// Each once, and not checked.
+// Each once, and not checked. Throws Unreachable if no router answers.
 std::vector<pb::Signed> certificates_held_by(const incident::Mesh& mesh);
 
 // Whether options, the environment or this machine offer any.

@@ -148,8 +148,14 @@ ListChange change_lists(const KeyOptions& options, HeldSignatures held,
                               options.despite_partition,
                               options.is_offline,
                               std::move(held.convicts),
-                              std::move(held.unheard)});
+                              held.unheard});
   std::ranges::for_each(change.in_words, print_line);
+  if (change.has_new_certificates && !held.unheard.empty()) {
+    print_warning(
+        fmt::format("the probes that {} may have stored can rest on other certificates that this folder lacked; "
+                    "run `tally key keep` with their sockets, or with --mesh",
+                    incident::in_words(held.unheard)));
+  }
   return change;
 } catch (const UnknownSignatures& unknown) {
   std::ranges::for_each(unknown.lines(), print_line);
@@ -180,10 +186,11 @@ void confirm_key(const KeyOptions& options, const Target& target) {
   KeyFolder::public_key_of(
       LockedFolder(options.folder));  // it is a folder, and a rotation that was cut short is finished
   if (!KeyFolder::is_rotating(options.folder)) return print_line("No rotation is waiting to be confirmed.");
-  confirm_rotation(options.folder, target, options.despite_partition);
+  const bool has_asked_all = confirm_rotation(options.folder, target, options.despite_partition);
   print_line(options.despite_partition
                  ? "The folder signs again. A router that lacks operator.pub refuses that, and may miss verdicts."
-                 : "Every router has the new key, and the folder signs again.");
+                 : fmt::format("Every router {}has the new key, and the folder signs again.",
+                               has_asked_all ? "" : "that is not convicted "));
 }
 
 void keep_old_signatures(const KeyOptions& options, const Target& target) {

@@ -3,30 +3,35 @@
 #include <fmt/format.h>
 
 #include "cli/incident/confirmation.h"
-#include "cli/incident/story.h"
+#include "cli/output.h"
 #include "operator/key_folder.h"
 #include "operator/rotation.h"
 #include "wire/query.h"
 
 namespace tallymesh::cli {
 
-void confirm_rotation(const std::filesystem::path& keys, const Target& target, bool despite_partition) {
-  if (!KeyFolder::is_rotating(keys)) return;
+bool confirm_rotation(const std::filesystem::path& keys, const Target& target, bool despite_partition) {
+  if (!KeyFolder::is_rotating(keys)) return true;
+  incident::Names caveats;
   const crypto::PublicKey key = KeyFolder::public_key_of(LockedFolder(keys)).current();
   if (!despite_partition) {
     incident::Mesh mesh = target.whole_mesh(keys);
     mesh.set_operator_key(keys / "operator.pub");
     incident::Inquiry inquiry(mesh);
-    const incident::Names without =
-        routers_without(wire::operator_key_item(key), mesh, gather(inquiry), limits::kSyncBarrierTime);
-    if (!without.empty()) {
+    const incident::Confirmation found =
+        confirm({.item = wire::operator_key_item(key), .is_installed_by_hand = true}, mesh, gather(inquiry));
+    if (!found.is_whole()) {
       throw ControlError(fmt::format(
-          "the operator's new key is not confirmed at {}, so the folder signs nothing yet; copy {} there, reload, and "
+          "the operator's new key is not confirmed {}, so the folder signs nothing yet; copy {} there, reload, and "
           "try again, or take the risk with `tally key confirm --despite-partition`",
-          incident::in_words(without, without.size()), (keys / "operator.pub").string()));
+          found.where(), (keys / "operator.pub").string()));
     }
+    caveats = found.caveats();
   }
   end_rotation(keys, key);
+  for (const std::string& caveat : caveats)
+    print_warning(caveat + ". Give each the new operator.pub when it is repaired");
+  return caveats.empty();
 }
 
 }  // namespace tallymesh::cli

@@ -7,7 +7,8 @@
 namespace tallymesh::cli {
 
 // Polls the routers if the folder is waiting for that, and lets it sign again. Throws ControlError, with their names,
-// if some lack the key. `despite_partition` takes the operator's word instead.
-void confirm_rotation(const std::filesystem::path& keys, const Target& target, bool despite_partition = false);
+// if some lack the key. `despite_partition` takes the operator's word instead. False if convicts were left out, which
+// it names.
+bool confirm_rotation(const std::filesystem::path& keys, const Target& target, bool despite_partition = false);
 
 }  // namespace tallymesh::cli

@@ -8,6 +8,8 @@
 
 #include "cli/commands.h"
 #include "cli/durations.h"
+#include "cli/incident/confirmation.h"
+#include "cli/incident/quorum.h"
 #include "cli/incident/signed_map.h"
 #include "cli/incident/story.h"
 #include "cli/new_operator_key.h"
@@ -16,6 +18,7 @@
 #include "operator/bad_input.h"
 #include "operator/key_files.h"
 #include "operator/key_folder.h"
+#include "wire/query.h"
 
 namespace tallymesh::cli {
 namespace {
@@ -49,16 +52,12 @@ std::string effect_of(const pb::Order& order) {
 }
 
 // By the routers' own word: it is only a reminder.
-void warn_of_blame(const pb::Order& order, const incident::Mesh& mesh) {
-  const incident::Answers all = mesh.ask([&](const incident::Contact& router) {
-    const pb::Status status = incident::status_in(router.client.status());
-    const auto is_meant = [&](const pb::Exclusion& one) {
-      return incident::is_blame(one.verdict()) &&
-             std::ranges::find_first_of(one.routers(), order.names()) != one.routers().end();
-    };
-    return Json(std::ranges::any_of(status.exclusions(), is_meant));
-  });
-  if (std::ranges::count(all.answers, Json(true), &incident::Answers::Answer::reply) > 0)
+void warn_of_blame(const pb::Order& order, const incident::Accounts& accounts) {
+  const auto is_meant = [&](const pb::Exclusion& one) {
+    return incident::is_blame(one.verdict()) &&
+           std::ranges::find_first_of(one.routers(), order.names()) != one.routers().end();
+  };
+  if (!accounts.heard.empty() && std::ranges::any_of(accounts.heard[0].status->exclusions(), is_meant))
     print_warning(
         "an accusation or a conviction is said to stand there, and only a pardon lifts that; see `tally explain`");
 }
@@ -92,7 +91,8 @@ uint64_t rank_held_by(const incident::Contact& router, const pb::Order& order, c
   return highest;
 }
 
-Json order_json(const pb::Order& order, const incident::Answers& all, const Json& file = Json()) {
+Json order_json(const pb::Order& order, const incident::Answers& all, const Json& not_confirmed,
+                const Json& file = Json()) {
   return {{"kind", order.kind() == pb::Order::CLEAR ? "clear" : "avoid"},
           {"routers", incident::names_of(order.names())},
           {"issued", static_cast<double>(order.issued_ms()) / 1000},
@@ -100,21 +100,42 @@ Json order_json(const pb::Order& order, const incident::Answers& all, const Json
           {"reason", order.reason()},
           {"file", file},
           {"taken_by", all.routers()},
-          {"silent", all.silent}};
+          {"silent", all.silent},
+          {"not_confirmed", not_confirmed}};
 }
 
-void report_answers(const incident::Answers& all, const pb::Order& order, const incident::Mesh& mesh, bool as_json) {
+// As many as stand behind any complete answer, so each of those shows it. A router that is to be avoided may be dead.
+bool is_at_most_routers(const incident::Confirmation& found, const pb::Order& order, size_t f) {
+  const size_t excused =
+      order.names_size() == 1 && found.holders.size() > 1 ? std::ranges::count(found.missing, order.names(0)) : 0;
+  const size_t routers = found.holders.size() + found.missing.size() - excused;
+  return found.failure.empty() &&
+         found.holders.size() >= incident::quorum_of(routers, found.not_asked.convicted.size(), f);
+}
+
+void report_answers(const incident::Answers& all, const pb::Signed& envelope, const incident::Mesh& mesh,
+                    bool as_json) {
   if (all.answers.empty()) throw ControlError("no router confirmed the order: " + all.silent.at(0).why);
+  const pb::Order order = wire::peek<pb::Order>(envelope).value();
+  incident::Inquiry inquiry(mesh.only(all.routers()).sample(), {.needs_ledger = false});
+  const incident::Accounts& accounts = inquiry.gather();
+  const auto will_do = [&](const auto& found) { return is_at_most_routers(found, order, accounts.most_liars()); };
+  const incident::Confirmation found =
+      confirm({.item = wire::order_item(envelope), .takers = all.routers(), .will_do = will_do}, mesh, accounts);
   if (as_json) {
-    print_json(order_json(order, all));
+    print_json(order_json(order, all, found.missing_json()));
   } else {
     print_line(
         fmt::format("{} of {} routers took the order, and pass it on.", all.answers.size(), mesh.contacts().size()));
-    print_line(effect_of(order));
+    if (will_do(found)) print_line(effect_of(order));
   }
-  std::fflush(stdout);
   report_silence(all.silent, all.answers.size());
-  if (order.kind() == pb::Order::CLEAR) warn_of_blame(order, mesh.only({all.answers[0].router}));
+  if (order.kind() == pb::Order::CLEAR) warn_of_blame(order, accounts);
+  if (found.is_whole()) return;
+  const std::string lack =
+      fmt::format("the order is not confirmed {}, and may not count there until a link works", found.where());
+  if (!will_do(found)) throw ControlError(lack + "; too few are known to have it, so give it again at another router");
+  print_warning(lack);
 }
 
 // Adds the ids of the routers that it names, and the time.
@@ -141,7 +162,7 @@ void require_no_other_file(const std::filesystem::path& file) {
 
 // An order whose date has yet to come was signed before this one, by a clock that was ahead. So this one is to outrank
 // it.
-incident::Answers offer_as_the_latest(const pb::Signed& envelope, pb::Order order, const incident::Mesh& mesh,
+incident::Answers offer_as_the_latest(pb::Signed& envelope, pb::Order order, const incident::Mesh& mesh,
                                       const std::string& keys, const wire::OperatorKey& key) {
   std::mutex mutex;
   uint64_t highest = 0;
@@ -152,8 +173,8 @@ incident::Answers offer_as_the_latest(const pb::Signed& envelope, pb::Order orde
   });
   if (highest < Orders::rank_ms(order) || MeshTime(highest * 1ms) <= MeshTime::clock::now()) return all;
   order.set_rank_ms(highest + 1);
-  const pb::Signed again = KeyFolder(keys).sign(order);
-  return offer(again, mesh);
+  envelope = KeyFolder(keys).sign(order);
+  return offer(envelope, mesh);
 }
 
 void give_order(const OrderRequest& request, const Target& target) {
@@ -173,16 +194,17 @@ void give_order(const OrderRequest& request, const Target& target) {
   order.set_lasts_s(request.undo ? 0 : request.lasts_s);
   order.set_reason(request.reason);
   order.set_rank_ms(request.rank_ms);
-  const auto [envelope, key] = [&] {
+  auto [envelope, key] = [&] {
     KeyFolder folder(keys);  // locked no longer than this
     return std::pair(sign_order(folder, order), folder.key());
   }();
   if (request.out.empty()) {
     const incident::Mesh mesh = target.whole_mesh(keys);
-    return report_answers(offer_as_the_latest(envelope, order, mesh, keys, key), order, mesh, target.json);
+    const incident::Answers all = offer_as_the_latest(envelope, order, mesh, keys, key);
+    return report_answers(all, envelope, mesh, target.json);
   }
   write_signed(std::filesystem::absolute(request.out), envelope, /*durable=*/true);
-  if (target.json) return print_json(order_json(order, {}, request.out));
+  if (target.json) return print_json(order_json(order, {}, Json::array(), request.out));
   print_line(fmt::format("Wrote {0}. Hand it to any router with: tally order {0}", request.out));
 }
 
@@ -191,7 +213,13 @@ void hand_file_over(const std::string& file, const Target& target) {
   const auto order = wire::peek<pb::Order>(envelope);
   if (!order || order->names().empty()) throw BadInput(file, "this is not an order; `tally avoid --out` writes one");
   const incident::Mesh mesh = target.whole_mesh();
-  report_answers(offer(envelope, mesh), *order, mesh, target.json);
+  report_answers(offer(envelope, mesh), envelope, mesh, target.json);
+}
+
+std::shared_ptr<Target> add_target_and_json(CLI::App& command) {
+  auto target = add_target_to_change(command);
+  command.add_flag("--json", target->json, "Print JSON");
+  return target;
 }
 
 std::shared_ptr<OrderRequest> add_order_options(CLI::App& command, OrderRequest defaults) {

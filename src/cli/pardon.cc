@@ -121,21 +121,22 @@ incident::Answers hand_to_all(const pb::Signed& pardon, const fs::path& file, co
 }
 
 // Even across a partition that the operator knows of, it takes time to reach the routers on this side.
-incident::Names routers_not_reached(const pb::Signed& pardon, const incident::Mesh& mesh,
-                                    const incident::Accounts& accounts) {
+incident::Confirmation reach_of(const pb::Signed& pardon, const incident::Mesh& mesh,
+                                const incident::Accounts& accounts) {
   const verdict::Record record = record_of(pardon).value();
   const verdict::Record::Party& subject = record.parties[0];
   const std::string item = subject.generation == 0 ? wire::record_item(record.key)
                                                    : wire::dead_key_item(number(subject.id), subject.generation - 1);
-  return routers_without(item, mesh, accounts, limits::kSyncBarrierTime, subject.generation == 0 ? "" : subject.name);
+  return confirm({.item = item, .about = subject.generation == 0 ? "" : subject.name}, mesh, accounts);
 }
 
-void require_all_reached(const incident::Names& not_reached, const std::string& meaning, const fs::path& file) {
-  if (not_reached.empty()) return;
+void require_all_reached(const incident::Confirmation& reach, const std::string& meaning, const fs::path& file) {
+  std::ranges::for_each(reach.caveats(), print_warning);
+  if (reach.is_whole()) return;
   throw ControlError(fmt::format(
-      "the pardon is signed and handed over, but not confirmed at {}: {}. They get it when a link to them works; to "
+      "the pardon is signed and handed over, but not confirmed {}: {}. They get it when a link to them works; to "
       "check, or to hand it to one of them, run `tally pardon --file {}`",
-      incident::in_words(not_reached, not_reached.size()), meaning, file.string()));
+      reach.where(), meaning, file.string()));
 }
 
 // `shown` are the pardons that the routers had before. `done` has what only its signer knows.
@@ -149,6 +150,8 @@ void submit(const pb::Signed& pardon, const fs::path& file, const PardonRequest&
   done.answers = hand_to_all(pardon, file, mesh);
   incident::Inquiry afterwards(mesh);
   const incident::Accounts& accounts = afterwards.gather();
+  done.reach = reach_of(pardon, mesh, accounts);
+  if (request.json) print_json(done.json());
   for (const Story& story : blame_on(terms.name(), accounts)) {
     if (story.needs_warning() && (story.is_minority || accounts.scrutiny->key)) continue;  // they lag, or lie
     throw ControlError(fmt::format("{} is still {}: {} kills only keys before generation {}; sign a new pardon",
@@ -157,14 +160,13 @@ void submit(const pb::Signed& pardon, const fs::path& file, const PardonRequest&
   // The key that goes with a new pardon may have been installed first.
   const uint32_t in_use = generation_in_use(terms.name(), mesh, accounts);
   if (in_use > terms.generation() || (in_use == terms.generation() && was_known)) {
-    const incident::Names lacking = routers_not_reached(pardon, mesh, accounts);
     throw ControlError(fmt::format(
         "{} was handed over before, and {}; the key that {} uses now, of generation {}, stays alive; if you meant that "
         "one, sign a new pardon from the latest folder",
         file.string(),
-        lacking.empty() ? "has killed the earlier keys at every router"
-                        : fmt::format("is not confirmed at {}: there the earlier keys may still live",
-                                      incident::in_words(lacking, lacking.size())),
+        done.reach.is_whole()
+            ? "has killed the earlier keys at every router"
+            : fmt::format("is not confirmed {}: there the earlier keys may still live", done.reach.where()),
         terms.name(), in_use));
   }
   // The maps may lack a router that is off, or its latest key. The same file may come again because a first try timed
@@ -175,15 +177,14 @@ void submit(const pb::Signed& pardon, const fs::path& file, const PardonRequest&
         "later stays alive; if you meant such a one, sign a new pardon",
         terms.name(), file.string(), terms.generation()));
   }
-  done.not_reached = routers_not_reached(pardon, mesh, accounts);
-  request.json ? print_json(done.json()) : print_handover(done);
+  if (!request.json) print_handover(done);
   if (!was_known) {
     for (const incident::Lapse& lapse : incident::lapses_in(accounts))
       print_warning(lapse.warning() + " " + lapse.advice());
     report_fallen(pardon, request.lift, shown, before, accounts);
   }
   if (!request.json) print_next_steps(done);
-  require_all_reached(done.not_reached, "there the old key of " + terms.name() + " may still live", file);
+  require_all_reached(done.reach, "there the old key of " + terms.name() + " may still live", file);
 }
 
 // Of the key of `router` that the verdict is against. A pardon cannot be taken back, so it rests on no router's word.
@@ -298,9 +299,9 @@ void hand_over_ruling(const fs::path& file, const PardonRequest& request, const 
   Handover done{.file = file, .answers = hand_to_all(ruling, file, mesh)};
   if (!request.json) print_line(takers_text(done.answers) + " It kills no key, and only upholds or lifts.");
   incident::Inquiry afterwards(mesh);
-  done.not_reached = routers_not_reached(ruling, mesh, afterwards.gather());
+  done.reach = reach_of(ruling, mesh, afterwards.gather());
   if (request.json) print_json(done.json());
-  require_all_reached(done.not_reached, "there it may not count yet", file);
+  require_all_reached(done.reach, "there it may not count yet", file);
 }
 
 void rule_on_convictions(const PardonRequest& request, const Target& target) {
@@ -406,7 +407,7 @@ void add_pardon_commands(CLI::App& app, int& /*status*/) {
       ->add_flag("--new-terms", request->has_new_terms, "Even if the new key has other links or prefixes than the old")
       ->needs("--file");
   command->add_flag("--json", request->json, "Print JSON");
-  command->callback([request, target = add_target(*command)] { pardon(*request, *target); });
+  command->callback([request, target = add_target_to_change(*command)] { pardon(*request, *target); });
 }
 
 }  // namespace tallymesh::cli

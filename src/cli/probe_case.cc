@@ -89,7 +89,8 @@ bool add_answer_of(const std::string& router, const CaseRequest& request, Heard&
       evidence.rounds(), [&](const pb::ProbeRound& round) { return !add_round(round, senders, receivers, cases); });
   if (unsigned_rounds > 0) {
     print_warning(
-        fmt::format("{} of the rounds that {} gave are left out, as they are not signed by both ends under {}",
+        fmt::format("{} of the rounds that {} gave are left out, as they are not signed by both ends under {}. After a "
+                    "rotation, `tally key keep` with its socket mends that",
                     unsigned_rounds, router, heard.mesh.operator_key().string()));
   }
   heard.coverage.add_cut("rounds", answer->reply.at("left_out"), router);

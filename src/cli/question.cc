@@ -23,12 +23,6 @@ constexpr size_t kMostRoutersToList = 1000;
 constexpr std::chrono::seconds kLeastRest{2};
 constexpr int kRestPerEffort = 10;
 
-void count_as_silent(const std::vector<incident::Silence>& silent, Accounts& accounts) {
-  std::set<std::string> names;
-  for (const incident::Silence& silence : silent) names.insert(accounts.silent.emplace_back(silence).router);
-  std::erase_if(accounts.heard, [&](const Account& account) { return names.contains(account.name); });
-}
-
 // Unless that goes for all, these are joined to too few signers: any other that is behind shows it by differing.
 std::vector<incident::Silence> those_behind(const Accounts& accounts) {
   std::vector<incident::Silence> behind;
@@ -106,12 +100,12 @@ void Question::answer(const Needs& needs, const Compose& compose, const std::str
   if (needs.scope.detail != incident::Statuses::With::kNoMore && mesh.contacts().size() > kMostRoutersToList)
     throw std::invalid_argument("so many routers could give millions of rows; name one with --router");
   Accounts& accounts = needs.signed_for == Needs::Signed::kNothing ? briefing.read() : briefing.gather();
-  if (needs.subject != Coverage::Of::kMesh) count_as_silent(those_unnamed(mesh, accounts), accounts);
+  if (needs.subject != Coverage::Of::kMesh) accounts.count_as_silent(those_unnamed(mesh, accounts));
   incident::Answers more = follow_up(needs, mesh, accounts);
-  count_as_silent(more.silent, accounts);
+  accounts.count_as_silent(more.silent);
   require_an_answer(accounts.silent, accounts.heard.size());
   if (is_of_links && !briefing.map()) throw Unreachable("no router gave its map");
-  if (needs.compares) count_as_silent(those_behind(accounts), accounts);
+  if (needs.compares) accounts.count_as_silent(those_behind(accounts));
   const Names everyone = needs.names_everyone ? everyone_in(mesh, accounts) : Names();
   Heard heard{mesh,           accounts, {mesh, accounts, needs.subject, everyone},
               briefing.map(), everyone, std::move(more.answers)};

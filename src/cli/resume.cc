@@ -121,7 +121,7 @@ void add_resume_command(CLI::App& app, int& /*status*/) {
   command->add_flag("--despite-partition", request->despite_partition,
                     "Even if it reaches no more than half of the mesh");
   command->add_flag("--dry-run", request->is_dry_run, "Only show the mesh's time, and who is missing");
-  command->callback([request, target = add_target(*command)] { resume(*request, *target); });
+  command->callback([request, target = add_target_to_change(*command)] { resume(*request, *target); });
 }
 
 }  // namespace tallymesh::cli

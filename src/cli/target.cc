@@ -48,7 +48,7 @@ bool Target::names_routers() const {
 }
 
 fs::path Target::noc_mesh_file() const {
-  if (!mesh_file.empty()) return mesh_file;
+  if (!mesh_file.empty() || (changes_routers && tallyd_is_installed())) return mesh_file;
   return lab.empty() && sockets.empty() && environment("TALLY_SOCKET").empty() ? environment("TALLY_MESH") : "";
 }
 
@@ -112,9 +112,9 @@ std::shared_ptr<Target> add_target(CLI::App& command) {
   return target;
 }
 
-std::shared_ptr<Target> add_target_and_json(CLI::App& command) {
+std::shared_ptr<Target> add_target_to_change(CLI::App& command) {
   auto target = add_target(command);
-  command.add_flag("--json", target->json, "Print JSON");
+  target->changes_routers = true;
   return target;
 }
 

@@ -17,6 +17,7 @@ struct Target {
   std::string noc_key;
   std::string keys;  // for mesh(): a folder with the operator's key, if the command was given one
   bool json = false;
+  bool changes_routers = false;  // a NOC cannot, so this host's own router comes before $TALLY_MESH
 
   // By an option or the environment.
   bool names_routers() const;
@@ -35,7 +36,7 @@ struct Target {
 
 // Adds --lab, --socket, --mesh and --noc-key.
 std::shared_ptr<Target> add_target(CLI::App& command);
-std::shared_ptr<Target> add_target_and_json(CLI::App& command);
+std::shared_ptr<Target> add_target_to_change(CLI::App& command);
 
 // Throws if no router answered.
 void require_an_answer(const std::vector<incident::Silence>& silent, size_t answered);

@@ -98,9 +98,10 @@ void Keeper::add(const std::filesystem::path& file) {
     if (word) keep(*word);
     return word.has_value();
   };
-  const auto are_taken = [&](const pb::Accusation& one) { return std::ranges::all_of(one.certificates(), is_taken); };
+  const auto are_taken = [&](const auto& one) { return std::ranges::all_of(one.certificates(), is_taken); };
   const std::string bytes = read_file(file);
   if (pb::Signed envelope; envelope.ParseFromString(bytes) && is_taken(envelope)) return;
+  if (pb::ProbeEvidence probes; probes.ParseFromString(bytes) && !probes.rounds().empty() && are_taken(probes)) return;
   pb::Evidence evidence;
   if (!evidence.ParseFromString(bytes) || evidence.accusations().empty() ||
       !std::ranges::all_of(evidence.accusations(), are_taken))

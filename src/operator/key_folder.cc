@@ -253,7 +253,7 @@ void KeyFolder::require_no_later_terms(const std::vector<pb::Signed>& held, cons
     const auto theirs = wire::peek<pb::Certificate>(envelope);
     if (!theirs || !issued_.contains(theirs->name()) || theirs->id() != issued_.at(theirs->name()).id()) continue;
     const auto known = latest.find(theirs->name());
-    if ((known == latest.end() || theirs->serial() > known->second.first.serial()) &&
+    if ((known == latest.end() || has_later_terms(*theirs, known->second.first)) &&
         (theirs->name() == rekeyed || theirs->serial() > issued_.at(theirs->name()).serial()) &&
         key_.has_signed(envelope, *pb::Certificate::descriptor()))
       latest[theirs->name()] = {*theirs, wire::signature_id(envelope)};
@@ -351,14 +351,11 @@ void KeyFolder::note_certificate(const pb::Signed& envelope) {
 }
 
 void KeyFolder::note_renewal(const pb::Signed& envelope) {
-  if (!has_whole_notes(path())) return note_certificate(envelope);
   const pb::Certificate& old = issued_to(wire::peek<pb::Certificate>(envelope).value().name());
   renewals_[wire::signature_id(old.identity())].merge(signatures_of_certificate(envelope));
 }
 
-// Only whole notes can tell that a signature is not this folder's.
 void KeyFolder::note_present_certificate(const std::string& router) {
-  if (!has_whole_notes(path())) return note_certificate(envelope_of(router));
   const pb::Certificate& says = issued_to(router);
   found_.merge(signatures_of_certificate(envelope_of(router)));
   newly_certified_.emplace(to_hex(as_bytes(says.key())), says.name(), says.generation());
@@ -413,6 +410,10 @@ KeyFolder::CertifiedKeys KeyFolder::certified() const {
     return wire::public_key(from_hex(key).value_or("")).has_value();
   });
   return all;
+}
+
+bool has_later_terms(const pb::Certificate& one, const pb::Certificate& other) {
+  return std::pair(wire::serial_of_terms(one), one.serial()) > std::pair(wire::serial_of_terms(other), other.serial());
 }
 
 wire::SignatureIds signatures_of_certificate(const pb::Signed& envelope) {

@@ -123,6 +123,9 @@ class KeyFolder {
   mutable std::optional<std::pair<CertifiedKeys, wire::SignatureIds>> notes_;  // as read by revoked_from()
 };
 
+// Of one router. A new key from a backup has the higher serial, and the earlier terms.
+bool has_later_terms(const pb::Certificate& one, const pb::Certificate& other);
+
 // A certificate has two: its identity is signed apart.
 wire::SignatureIds signatures_of_certificate(const pb::Signed& envelope);
 

@@ -154,7 +154,7 @@ void require_present_terms(const pb::Pardon& pardon, const fs::path& path, const
   pb::Certificate latest;
   for (const pb::Signed& envelope : held) {
     const pb::Certificate one = wire::peek<pb::Certificate>(envelope).value_or(pb::Certificate());
-    if (one.id() == pardon.router() && one.serial() > latest.serial() &&
+    if (one.id() == pardon.router() && has_later_terms(one, latest) &&
         (!key || key->has_signed(envelope, *pb::Certificate::descriptor())))
       latest = one;
   }

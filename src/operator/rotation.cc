@@ -29,14 +29,13 @@ std::map<fs::path, pb::Signed> signed_files_in(const KeyFolder& folder) {
 }
 
 // A file that the notes lack was copied in, perhaps from a router that a thief has certified. So it is decided on like
-// all else that routers hold, unless the notes have gaps or the operator vouches for the folder.
+// all else that routers hold, unless the operator vouches for the folder.
 Keeper keeper_for(const wire::OperatorKey& next, const KeyFolder& folder, Keeping keeping) {
-  const bool is_all_own = keeping.is_offline || !KeyFolder::has_whole_notes(folder.path());
   const auto files = signed_files_in(folder);
   wire::SignatureIds own = folder.noted();
-  if (is_all_own) own.merge(folder.copied());
+  if (keeping.is_offline) own.merge(folder.copied());
   for (const auto& [file, envelope] : files) {
-    if (!is_all_own) {
+    if (!keeping.is_offline) {
       keeping.held.push_back(envelope);
     } else if (file.extension() == ".cert") {
       own.merge(signatures_of_certificate(envelope));
@@ -103,7 +102,7 @@ ListChange commit_lists(KeyFolder& folder, const Keeper& keeper, wire::Retiremen
     if (!fs::exists(file) && added.insert(file).second) folder.files().put(file, pardon.SerializeAsString());
   }
   folder.commit();
-  return {keeper.changes(), keeper.has_disowned()};
+  return {keeper.changes(), keeper.has_disowned(), !keeper.certificates().empty()};
 }
 
 // Or operator.pub could be another mesh's, or one from before a rotation whose key would then be forgotten.

@@ -14,8 +14,9 @@ namespace tallymesh {
 
 struct ListChange {
   std::vector<std::string> in_words;
-  bool needs_restarts = false;      // for routers to be rid of what is disowned
-  std::string why_no_retirement{};  // if a rotation could not sign with the old key
+  bool needs_restarts = false;        // for routers to be rid of what is disowned
+  bool has_new_certificates = false;  // which the folder had not signed, so there may be more
+  std::string why_no_retirement{};    // if a rotation could not sign with the old key
 };
 
 // Unless told which, it asks for a passphrase if the old key had one, or is lost and may have had. Throws BadInput.

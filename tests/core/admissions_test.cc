@@ -72,7 +72,8 @@ TEST(Congested, IsSignedForInRuns) {
   const control::Context& context = chain[0].auditor.context;
   NoOrders listener;
   const Orders orders(context.self, context.clock, context.counters, context.links, context.ledger, listener);
-  const auto answer = QueryAnswers(context, at(chain, 0), orders).answer(as_bytes(query.SerializeAsString()));
+  const auto answer =
+      QueryAnswers(context, at(chain, 0), orders, [] { return 0; }).answer(as_bytes(query.SerializeAsString()));
   const pb::Holding says = wire::peek<pb::Holding>(answer.value()).value();
   EXPECT_TRUE(wire::holds(says, 0));
   EXPECT_FALSE(wire::holds(says, 1));

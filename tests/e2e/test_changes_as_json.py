@@ -35,7 +35,8 @@ def test_avoid_clear_and_order(mesh: SmallMesh) -> None:  # noqa: F811
     file = mesh.folder / "clear.order"
     signed = said("clear", "b", "a", "--out", file)
     assert [signed[key] for key in ("kind", "routers", "file", "taken_by")] == ["clear", ["a", "b"], str(file), []]
-    assert said("order", file, *mesh.sockets("c")) == {**signed, "file": None, "taken_by": ["c"]}
+    assert said("order", file, *mesh.sockets("c")) == {
+        **signed, "file": None, "taken_by": ["c"], "not_confirmed": ["e"]}
 
 
 def test_pardon(mesh: SmallMesh) -> None:  # noqa: F811

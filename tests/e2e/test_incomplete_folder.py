@@ -3,12 +3,13 @@ import json
 import shutil
 from pathlib import Path
 
-from key_folders import certificate_in
+import pytest
+from key_folders import certificate_in, signature_id
 from labs import tally, wait_until
 from plain_mesh import ask
 from small_mesh import NAMES, SmallMesh, mesh  # noqa: F401 (a fixture)
 from test_rotation import adopt_all, certify_another_cost, other_copy, rotate
-from test_stale_folder import replan
+from test_stale_folder import give_d_a_prefix, replan
 
 
 def test_a_folder_that_has_lost_routers_gives_them_no_new_ids(mesh: SmallMesh) -> None:  # noqa: F811
@@ -67,3 +68,24 @@ def test_a_thiefs_key_is_listed_though_keygen_has_renewed_its_certificate(mesh: 
     refusal = rotate(mesh)
     assert refusal.returncode == 2 and "the certificate of d, generation 2" in refusal.stdout
     assert "the certificate of b" not in refusal.stdout
+
+
+@pytest.mark.parametrize("has_secret", [False, True])
+def test_a_folder_that_is_made_again_takes_no_certificate_for_its_own(
+        mesh: SmallMesh, has_secret: bool) -> None:  # noqa: F811
+    stolen = mesh.keys.rename(mesh.folder / "stolen")
+    give_d_a_prefix(mesh, stolen)
+    for name in NAMES:
+        (mesh.keys / "routers" / name).mkdir(parents=True)
+        shutil.copy(stolen / "routers" / name / "router.cert", mesh.keys / "routers" / name)
+    shutil.copy(mesh.folder / "a/operator.pub", mesh.keys)
+    if has_secret:
+        shutil.copy(stolen / "operator.key", mesh.keys)
+        tally("keygen", mesh.folder / "later.yaml", "--out", mesh.keys)
+    refusal = rotate(mesh, "--no-passphrase")
+    assert refusal.returncode == 2 and "10.4.0.0/16" in refusal.stdout
+    codes = [line.split()[0] for line in refusal.stdout.splitlines() if "10.4.0.0/16" not in line]
+    forged = signature_id(mesh.keys / "routers/d/router.cert")
+    shutil.copy(mesh.folder / "d/router.cert", mesh.keys / "routers/d")
+    assert rotate(mesh, "--no-passphrase", "--disown", "--adopt", *codes).returncode == 0
+    assert f"kept {forged}" not in (mesh.keys / "operator.pub").read_text()

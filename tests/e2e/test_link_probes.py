@@ -7,6 +7,7 @@ import contextlib
 import itertools
 import json
 import re
+import shutil
 import subprocess
 from collections.abc import Iterator
 from pathlib import Path
@@ -17,6 +18,7 @@ from labs import BIN, tally
 from namespaces import Host, eventually, needs_root
 from plain_mesh import MARK, Mesh, Router
 from small_mesh import SmallMesh
+from test_rotation import adopt_all
 
 STAGES = [["a"], ["s1", "s2"], ["t1", "t2"], ["z"]]
 PROBES = "udp dport 7475 @th,64,8 0x94 @th,96,8 0"  # by their type and kind
@@ -215,3 +217,28 @@ def test_no_probes_are_said_to_be_on_record_only_if_both_ends_are_heard(probed: 
 def test_bad_input_is_refused_before_any_router_is_asked(tmp_path: Path, words: str, complaint: str) -> None:
     said = tally("evidence", "export", *words.split(), f"--socket={tmp_path / 'none'}", check=False)
     assert said.returncode == 2 and complaint in said.stderr
+
+
+def test_a_rotation_from_a_lost_folder_keeps_the_certificates_of_stored_rounds(
+        tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setenv("TALLY_KEYS", str(tmp_path / "mesh"))
+    with contextlib.closing(ProbedMesh(tmp_path, "abc", ["ab", "bc"], probe={"pps": 1000, "sizes": [64]})) as mesh:
+        eventually(lambda: has_rounds(mesh.folder / "a", "to-b"), "a round at its sender", 120)
+        (tmp_path / "case").mkdir()
+        _, case = export(tmp_path / "case", "a", "b", *mesh.sockets(*"ab"))
+        text = (tmp_path / "mesh.yaml").read_text()
+        (tmp_path / "mesh.yaml").write_text(text.replace('"probe": true', '"probe": true, "cost": 7'))
+        tally("keygen", tmp_path / "mesh.yaml", "--out", mesh.keys)
+        for name in "abc":
+            mesh.kill(name)
+        for name in "abc":
+            mesh.install(name)
+        mesh.await_running("abc")
+        for name in ("operator.key", "signed", "signed.whole"):
+            (mesh.keys / name).unlink()
+        offline = shutil.copytree(mesh.keys, tmp_path / "offline")
+        adopt_all(mesh, "--no-passphrase")
+        assert verify(mesh.keys, case)["valid"]
+        tally("key", "rotate", "--keys", offline, "--offline", "--no-convictions", "--no-passphrase")
+        assert "kept: the certificate of a" in tally("key", "keep", "--keys", offline, case).stdout
+        assert verify(offline, case)["valid"]

@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 from known_bug import known_bug
-from labs import pardon_but_for, tally, wait_until
+from labs import tally, wait_until
 from namespaces import eventually, needs_root
 from plain_mesh import Mesh, ask
 from small_mesh import Signer, forge
@@ -119,7 +119,7 @@ def drain_b(line: Line, heard_by: str) -> None:  # noqa: F811
         tally("drain", "--undo", *line.sockets(name))  # which returns once all is on its disk
 
 
-def give_b_a_new_key_and_disk(line: Line, catching_up: str = "", backup: Path | None = None,  # noqa: F811
+def give_b_a_new_key_and_disk(line: Line, catching_up: bool = False, backup: Path | None = None,  # noqa: F811
                               generation: int = 2) -> None:
     line.switch_off("b")
     shutil.rmtree(line.folder / "b/state")
@@ -128,7 +128,8 @@ def give_b_a_new_key_and_disk(line: Line, catching_up: str = "", backup: Path | 
     tally("keygen", "--replace", "b", "--out", line.keys)
     words = ["--file", line.keys / f"pardons/b-{generation}.pardon", "--keys", line.keys, "--despite-partition"]
     if catching_up:
-        pardon_but_for(catching_up, *words, *line.sockets(*"ac"))
+        said = tally("pardon", *words, *line.sockets(*"ac"), check=False)
+        assert said.returncode == 3 and "handed over, but not confirmed anywhere" in said.stderr
     else:
         tally("pardon", *words, *line.sockets(*"ac"))
     line.install("b")
@@ -213,7 +214,7 @@ def test_one_neighbour_with_the_word_of_a_dead_key_drains_no_router(line: Line) 
         line.kill(name)
     for name in "ac":
         line.start(name)
-    give_b_a_new_key_and_disk(line, catching_up="a and c")
+    give_b_a_new_key_and_disk(line, catching_up=True)
     assert not line.status("b")["drain_lasts"]
 
 

@@ -251,7 +251,8 @@ def test_a_router_that_gets_the_new_key_late_then_gets_the_pardon_and_the_order_
     sign_at_once(laptop.keys)
     tally("keygen", "--retire", "x", "--out", laptop.keys)
     assert mesh["a"].ask("pardon", pardon=(laptop.keys / "pardons/x-2.pardon").read_bytes().hex()) == {}
-    tally("avoid", "b", "--keys", laptop.keys, laptop.sockets()[0])
+    said = tally("avoid", "b", "--keys", laptop.keys, laptop.sockets()[0], check=False)
+    assert said.returncode == 3 and "the order is not confirmed at d," in said.stderr
     eventually(lambda: late.status()["counters"]["rejects"].get("bad_signature", 0) >= 2, "d to refuse both")
     laptop.hand_out_public_key(late)
     eventually(lambda: late.excluded() == [] and late.events("ordered"), "d to take both")

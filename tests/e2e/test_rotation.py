@@ -118,7 +118,7 @@ def test_it_keeps_an_order_that_only_a_router_behind_a_cut_holds(mesh: SmallMesh
 
     mesh.kill("y")
     wait_until(lambda: all(mesh.status(name)["links_up"] <= len(LINKS) - 3 for name in "abc"))
-    tally("avoid", "d", "--keys", other_copy(mesh), *mesh.sockets("e"))
+    assert tally("avoid", "d", "--keys", other_copy(mesh), *mesh.sockets("e"), check=False).returncode == 3
     refusal = rotate(mesh, at=[mesh.liar("a", hide_the_cut), mesh.liar("b", hide_the_cut), "c"])
     assert refusal.returncode == 2 and "out of touch with e and y" in refusal.stderr
     assert "kept: the order to avoid d" in adopt_all(mesh, "--despite-partition", at="abce")
@@ -239,7 +239,8 @@ def test_a_backup_from_before_a_rotation_is_mended_by_another(mesh: SmallMesh): 
 @needs_root
 def test_a_noc_can_ask_for_a_rotation(noc, tmp_path_factory):  # noqa: F811
     keys = tmp_path_factory.mktemp("backup")
-    for file in [*noc.mesh.folder.glob("operator.*"), *noc.mesh.folder.glob("routers/*/router.cert")]:
+    backed_up = ("operator.*", "signed*", "routers/*/router.cert")
+    for file in (one for name in backed_up for one in noc.mesh.folder.glob(name)):
         copy = keys / file.relative_to(noc.mesh.folder)
         copy.parent.mkdir(parents=True, exist_ok=True)
         shutil.copy(file, copy)

@@ -122,6 +122,25 @@ def test_a_key_from_a_backup_brings_no_old_terms_back_though_it_is_installed_bef
     new = (mesh.folder / "d/router.cert").read_bytes().hex()
     wait_until(lambda: all(new in ask(mesh.socket(name), "signed")["certificates"] for name in "abc"))
     done = tally("pardon", "--file", pardon, *mesh.sockets(*"abc"), check=False)
+    assert "older than the certificate" in done.stderr
+    without_folder = tally("pardon", "--file", pardon, "--keys", mesh.folder / "a", *mesh.sockets(*"abc"), check=False)
+    assert "older than the certificate" in without_folder.stderr
+    wait_until(lambda: all("the new key of d was certified from a backup" in alarms(mesh, name) for name in "abc"))
+    give_d_a_prefix(mesh, mesh.keys)
+    shutil.copy(mesh.keys / "routers/d/router.cert", mesh.folder / "d")
+    restart(mesh, "d")
+    wait_until(lambda: "d is pardoned" in tally("pardon", "--file", pardon, *mesh.sockets(*"abc"), check=False).stdout)
+
+
+def test_nor_if_it_is_installed_while_the_mesh_is_down(mesh: SmallMesh) -> None:
+    pardon = replace_d_after_only_its_own_terms_have_changed(mesh)
+    for name in NAMES:
+        mesh.kill(name)
+    mesh.install("d")
+    for name in "abcexy":
+        mesh.start(name)
+    mesh.await_running(NAMES)
+    done = tally("pardon", "--file", pardon, *mesh.sockets(*"abc"), check=False)
     with known_bug("replace-from-a-backup-brings-old-terms"):
         assert "older than the certificate" in done.stderr
 

@@ -86,7 +86,7 @@ def test_nor_of_one_that_ended_while_a_router_was_off(tmp_path: Path, monkeypatc
         wait_until(lambda: made.status("d")["exclusions"])
         made.kill("d")
         with watching(made, "abcd") as said:
-            tally("clear", "a", "e", *made.sockets("a"))
+            assert "not confirmed at d" in tally("clear", "a", "e", *made.sockets("a"), check=False).stderr
             wait_until(lambda: re.search("readmitted +unstable", said()) and not made.status("b")["exclusions"])
             restart_under(said, made, "d")
             wait_until(lambda: not made.status("d")["exclusions"])

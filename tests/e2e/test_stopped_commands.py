@@ -66,9 +66,10 @@ class Stoppable(Line):
         return bool(struct.unpack("ii", (self.home / "fuse").read_bytes())[0] <= 0)
 
     def confirms(self, words: str) -> bool:
-        if words == "pardon":  # `tally pardon` would go on to ask the other routers
+        name, file = words.split()[0], self.folder / words.split()[-1]
+        if name in ("pardon", "order"):  # `tally` would go on to ask the other routers
             with contextlib.suppress(OSError, ValueError):
-                return bool(ask(self.socket("a"), words, pardon=(self.folder / words).read_bytes().hex()) == {})
+                return bool(ask(self.socket("a"), name, **{name: file.read_bytes().hex()}) == {})
             return False
         command = [BIN / "tally", *words.split(), *self.sockets("a")]
         with subprocess.Popen(command, cwd=self.folder, stdout=subprocess.PIPE) as running:
@@ -180,9 +181,9 @@ def test_a_router_that_boots_sixty_days_ahead_acts_on_an_order_that_it_has_misse
         wait_until(lambda: any(one["event"] == "ordered" for one in ask(mesh.socket("b"), "events")["events"]))
 
 
-def test_an_order_from_a_file_is_said_to_last_for_what_is_left_of_it(router: Stoppable) -> None:
-    tally("avoid", "b", "--for", "50s", "--keys", router.keys, "--out", router.folder / "short")
-    router.begin()
-    wait_until(lambda: router.status("a")["uptime_s"] > 1)
-    said = subprocess.check_output([BIN / "tally", "order", router.folder / "short", *router.sockets("a")], text=True)
-    assert re.search(r"For [1-4]?\d s", said)
+def test_an_order_from_a_file_is_said_to_last_for_what_is_left_of_it(tmp_path: Path) -> None:
+    with contextlib.closing(SmallMesh(tmp_path, "ab", ["ab"])) as mesh:
+        tally("avoid", "b", "--for", "50s", "--keys", mesh.keys, "--out", tmp_path / "short")
+        signed = mesh.status("a")["uptime_s"]
+        wait_until(lambda: mesh.status("a")["uptime_s"] > signed + 1)
+        assert re.search(r"For [1-4]?\d s", tally("order", tmp_path / "short", *mesh.sockets("a")).stdout)

@@ -114,7 +114,7 @@ def test_neither_half_of_an_even_split_speaks_for_the_mesh(tmp_path: Path, monke
 def test_a_site_does_not_speak_for_the_mesh_however_long_its_links_look_up(with_a_site: SmallMesh) -> None:
     reach = {key: with_a_site.status("q")[key] for key in ("joined_routers", "reachable_routers", "links_up")}
     cut_off(with_a_site, "pqr")
-    tally("avoid", "b", *with_a_site.sockets("a"))
+    assert tally("avoid", "b", *with_a_site.sockets("a"), check=False).returncode == 3
     unaware = with_a_site.liar("q", on_status(lambda reply: reply.update(reach)))
     assert incomplete("show", "orders", *with_a_site.sockets(unaware))["may_be_behind"]
 

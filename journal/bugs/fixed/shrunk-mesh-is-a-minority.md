@@ -7,7 +7,7 @@ The other way round is worse: three routers of a mesh that had grown from five t
 
 **Cause.** A router went by the size in its own certificate. A router that comes or goes changes only its neighbours'.
 
-**Fix.** [`MeshSize`](../../../src/core/manage/mesh_size.h) takes the figure of the newest certificate that the router has seen, and keeps that certificate on disk. `tally resume` and the majority that ends an absence go by it.
+**Fix.** [`MeshSize`](../../../src/core/control/sync/mesh_size.h) takes the figure of the newest certificate that the router has seen, and keeps that certificate on disk. `tally resume` and the majority that ends an absence go by it.
 `tally keygen --replace` gives the new certificate the present size.
 
 **Weighed.** To subtract retired routers, or to put the size into their pardons. Neither hears of later growth, so three of seven would pass for most after two had gone and two had come.

@@ -106,6 +106,12 @@ bool Accounts::lacks_signers(const std::string& item) const {
   return !support->bears_out(item);
 }
 
+void Accounts::count_as_silent(const std::vector<Silence>& more) {
+  std::set<std::string> names;
+  for (const Silence& silence : more) names.insert(silent.emplace_back(silence).router);
+  std::erase_if(heard, [&](const Account& account) { return names.contains(account.name); });
+}
+
 void Accounts::set_aside_convicted() {
   Names convicted;
   for (const Account& account : heard) {

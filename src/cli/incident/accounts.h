@@ -114,6 +114,8 @@ struct Accounts {
   // Takes out the accounts of routers that are proven convicted, unless no other holds that. Also of those that hold
   // their own conviction though it is pardoned: a pardon cuts off the old key before it can hear the news.
   void set_aside_convicted();
+  // A router that fails a later question is no witness for the answer.
+  void count_as_silent(const std::vector<Silence>& more);
   size_t witnesses() const;
   size_t size_of_mesh() const;  // without convicts, by the middle one of their words
   Names observers() const;      // those that say that they are in observe-only mode

@@ -55,24 +55,26 @@ class Declarations {
 
 // Each is asked first about its own claims, and then about what the others have proven. So the verdicts that a liar
 // makes up use up no one else's time.
-verdict::ExcludedSet signed_verdicts(const Mesh& mesh, const Authors& authors, const Scrutiny& scrutiny) {
+verdict::ExcludedSet signed_verdicts(const Mesh& mesh, const Authors& authors, const Scrutiny& scrutiny,
+                                     std::vector<Silence>& silent) {
   Names names;
   for (const auto& [name, ends] : authors) names.push_back(name);
   const Mesh few = mesh.only(names);
   Declarations declarations(scrutiny.key.value());
   Credentials credentials(scrutiny.key.value(), mesh.operator_key().parent_path());
-  few.ask([&](const Contact& router) {
+  const Answers first = few.ask([&](const Contact& router) {
     credentials.add(router.client.credentials());
     declarations.fetch(router.client, authors.at(router.name));
     return Json();
   });
   const std::set<std::string> proven = declarations.authors();
-  few.ask([&](const Contact& router) {
+  const Answers second = few.only(first.routers()).ask([&](const Contact& router) {
     std::set<std::string> rest;
     std::ranges::set_difference(proven, authors.at(router.name), std::inserter(rest, rest.end()));
     declarations.fetch(router.client, rest);
     return Json();
   });
+  for (const Answers* all : {&first, &second}) std::ranges::copy(all->silent, std::back_inserter(silent));
   verdict::Records records = declarations.take();
   records.insert(credentials.handed_over().begin(), credentials.handed_over().end());
   for (const auto& [id, one] : scrutiny.cases) {
@@ -97,7 +99,10 @@ void settle_declarations(const Mesh& mesh, Accounts& accounts) {
     }
     versions.insert(std::move(version));
   }
-  if (versions.size() > 1) accounts.scrutiny->declared = signed_verdicts(mesh, authors, *accounts.scrutiny).all();
+  if (versions.size() <= 1) return;
+  std::vector<Silence> silent;
+  accounts.scrutiny->declared = signed_verdicts(mesh, authors, *accounts.scrutiny, silent).all();
+  accounts.count_as_silent(silent);
 }
 
 }  // namespace tallymesh::incident

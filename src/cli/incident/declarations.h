@@ -13,7 +13,8 @@ using Authors = std::map<std::string, std::set<std::string>>;
 
 // What follows from the declarations that they hand over, beside the pardons and the blame that is proven. It needs
 // the operator's key.
-verdict::ExcludedSet signed_verdicts(const Mesh& mesh, const Authors& authors, const Scrutiny& scrutiny);
+verdict::ExcludedSet signed_verdicts(const Mesh& mesh, const Authors& authors, const Scrutiny& scrutiny,
+                                     std::vector<Silence>& silent);
 
 // Fills in Scrutiny::declared, if those heard are too few to outvote the liars, and differ.
 void settle_declarations(const Mesh& mesh, Accounts& accounts);

@@ -29,7 +29,7 @@ std::map<OrderKey, double> signed_orders(const std::set<OrderKey>& wanted, const
                                          const wire::OperatorKey& key) {
   std::mutex mutex;
   std::map<OrderKey, double> proven;
-  routers.ask([&](const Contact& router) {
+  std::ignore = routers.ask([&](const Contact& router) {  // the rest are shown as unproven
     const Json reply = router.client.call({{"command", "signed"}});
     size_t checked = 0;
     for (const Json& hex : reply.at("orders")) {

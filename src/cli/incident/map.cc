@@ -104,7 +104,7 @@ std::set<std::string> in_dispute(const Lists<pb::KnownRouter>& routers, const Li
 void settle(SignedMap& proven, const std::set<std::string>& disputed, const Mesh& mapmakers,
             const std::map<std::string, pb::Status>& maps) {
   if (disputed.empty()) return;
-  mapmakers.ask([&](const Contact& contact) {
+  std::ignore = mapmakers.ask([&](const Contact& contact) {  // what is not proven goes by the votes
     std::vector<uint32_t> ids;
     for (const pb::KnownRouter& router : maps.at(contact.name).routers()) {
       if (disputed.contains(router.name()) || router.name() == contact.name) ids.push_back(router.id());
@@ -123,9 +123,10 @@ bool differ_on_verdict(const std::vector<pb::KnownLink>& votes, size_t maps) {
 // Where maps differ on `lossy` or `unstable`, votes are made to agree with what is signed.
 void settle_verdicts(Lists<pb::KnownLink>& links, const Mesh& mesh, const Authors& authors, const Scrutiny& scrutiny) {
   std::optional<verdict::ExcludedSet> verdicts;
+  std::vector<Silence> silent;
   for (std::vector<pb::KnownLink>& votes : links) {
     if (!differ_on_verdict(votes, authors.size())) continue;
-    if (!verdicts) verdicts = signed_verdicts(mesh, authors, scrutiny);
+    if (!verdicts) verdicts = signed_verdicts(mesh, authors, scrutiny, silent);
     std::string gravest;
     for (const char* verdict : {"unstable", "lossy", "accused"}) {
       for (const int first : {0, 1}) {
@@ -136,7 +137,7 @@ void settle_verdicts(Lists<pb::KnownLink>& links, const Mesh& mesh, const Author
     for (pb::KnownLink& vote : votes) {
       if (!gravest.empty()) {
         vote.set_state(gravest);
-      } else if (is_declared(vote.state())) {
+      } else if (is_declared(vote.state()) && silent.empty()) {  // or its proof may only have failed to come
         vote.set_state(vote.is_up() ? "up" : "down");
       }
     }

@@ -7,8 +7,8 @@
 
 #include "base/codec.h"
 #include "base/limits.h"
+#include "cli/incident/roster.h"
 #include "cli/incident/signed_map.h"
-#include "operator/bad_input.h"
 #include "operator/key_files.h"
 #include "operator/shown_name.h"
 #include "wire/signed.h"
@@ -17,16 +17,10 @@ namespace tallymesh::incident {
 namespace {
 
 using Routers = std::set<std::string>;
-using Certificates = std::map<uint32_t, wire::Certificate>;
 using std::chrono::steady_clock;
 
 constexpr std::ptrdiff_t kSmallestPartition = 3;
 constexpr std::chrono::milliseconds kAskingPause{50};
-
-void keep_latest(wire::Certificate one, Certificates& all) {
-  wire::Certificate& latest = all[number(one.id)];
-  if (latest.serial <= one.serial) latest = std::move(one);
-}
 
 Routers names_in(const Certificates& certificates) {
   Routers names;
@@ -34,19 +28,9 @@ Routers names_in(const Certificates& certificates) {
   return names;
 }
 
-// What `tally keygen` has left beside the operator's key, less the routers that have been retired.
+// Less the routers that have been retired.
 Certificates issued_in_folder(const verdict::ExcludedSet& pardons, const Scrutiny& scrutiny) {
-  Certificates all;
-  if (!scrutiny.key) return all;
-  std::error_code absent;
-  const auto homes = std::filesystem::path(scrutiny.key_file).parent_path() / "routers";
-  for (const std::filesystem::path& home : std::filesystem::directory_iterator(homes, absent)) {
-    try {
-      auto one = wire::Certificate::read(read_signed(home / "router.cert"));
-      if (one && one->is_signed_by(*scrutiny.key)) keep_latest(std::move(*one), all);
-    } catch (const BadInput&) {  // it stays unknown
-    }
-  }
+  Certificates all = certificates_in_folder(scrutiny);
   std::erase_if(all, [&](const auto& one) { return pardons.is_dead_key(one.second.id, one.second.generation); });
   return all;
 }
@@ -80,21 +64,24 @@ class Roll {
   Roll(const Accounts& accounts, const verdict::Records& pardons, Routers suspects)
       : key_(accounts.scrutiny->key),
         suspects_(std::move(suspects)),
-        issued_(issued_in_folder({pardons, 0}, *accounts.scrutiny)),
-        may_all_lie_(accounts.heard.size() <= accounts.most_liars()) {
+        issued_(issued_in_folder({pardons, 0}, *accounts.scrutiny)) {
     for (const std::string& name : suspects_) {
       if (is_convict(name, accounts)) convicts_.insert(name);
     }
     for (const Account& account : accounts.heard) heard_.insert(account.name);
   }
 
-  void add_certificates(const Json& all) {
-    for (const Json& hex : all) {
-      auto one = wire::Certificate::read(signed_in(hex));
-      if (!one || (key_ && !one->is_signed_by(*key_))) throw ControlError("it shows a false certificate");
+  // Throws Unreachable while no router has shown any.
+  void ask_for_certificates(const Mesh& routers, size_t most_liars) {
+    const Answers all = routers.ask_some(most_liars + 1, [&](const Contact& router) {
+      Certificates shown = certificates_shown_by(router, key_);
       const std::scoped_lock lock(mutex_);
-      keep_latest(std::move(*one), certificates_);
-    }
+      for (auto& [id, one] : shown) keep_latest(std::move(one), certificates_);
+      return Json();
+    });
+    for (const Answers::Answer& one : all.answers) sources_.insert(one.router);
+    if (sources_.empty()) all.require_any("who is in the mesh");
+    may_all_lie_ = sources_.size() <= most_liars;
   }
 
   void add_answers(const Json& all) {
@@ -138,23 +125,6 @@ class Roll {
     Names by_the_routers = missing_with({});
     if (!by_the_routers.empty() || !may_all_lie_) return by_the_routers;
     return missing_with(certified_links(issued_));
-  }
-
-  // One that has been pardoned, and whose certificate nobody has, was retired.
-  Routers living(const verdict::Records& pardons) const {
-    const std::scoped_lock lock(mutex_);
-    const Plan plan = plan_with(may_all_lie_ ? certified_links(issued_) : Links());
-    Routers names = certificates_.empty() ? heard_ : plan.in_mesh;
-    const verdict::ExcludedSet pardoned(pardons, 0);
-    Routers alive;
-    for (const auto& [id, one] : plan.all) {
-      if (!pardoned.is_dead_key(one.id, one.generation)) alive.insert(one.name);
-    }
-    for (const auto& [key, pardon] : pardons) {
-      const verdict::Record::Party& subject = pardon.parties[0];
-      if (subject.generation > 0 && !alive.contains(subject.name)) names.erase(subject.name);
-    }
-    return names;
   }
 
  private:
@@ -211,7 +181,8 @@ class Roll {
   std::optional<wire::OperatorKey> key_;
   Routers suspects_;
   Certificates issued_;
-  bool may_all_lie_;
+  Routers sources_;  // of the certificates
+  bool may_all_lie_ = true;
   Routers convicts_;  // of the suspects
   Routers heard_;
   mutable std::mutex mutex_;
@@ -219,13 +190,6 @@ class Roll {
   Routers answered_;
   Routers cleared_;  // those of them that hold no other conviction, or are suspects
 };
-
-void ask_for_certificates(const Mesh& routers, Roll& roll) {
-  routers.ask([&](const Contact& router) {
-    roll.add_certificates(router.client.call({{"command", "certificates"}}).at("certificates"));
-    return Json();
-  });
-}
 
 // For as long as answers are missing, and new ones keep coming. False if the router had no turn for it.
 bool conviction_poll(const Contact& router, Roll& roll, bool may_wait) {
@@ -268,40 +232,16 @@ Names take_all_from(const std::string& start, const Links& links, Routers& taken
 }
 
 verdict::Records pardons_shown_by(const Mesh& mesh, const std::optional<wire::OperatorKey>& key) {
-  const Answers all = mesh.ask([](const Contact& router) {
-    return Json(router.client.credentials().at("pardons").get<std::vector<std::string>>());
-  });
+  std::mutex mutex;
   verdict::Records pardons;
-  for (const auto& [router, shown] : all.answers) {
-    for (const Json& hex : shown) {
-      pb::Record message;
-      *message.mutable_pardon() = signed_in(hex);
-      const auto pardon = verdict::Record::read(message);
-      if (!pardon || (key && !wire::open<pb::Pardon>(message.pardon(), *key))) break;
-      pardons.try_emplace(message.pardon().body(), *pardon);  // two that kill the same keys may share a record's key
-    }
-  }
-  return pardons;
-}
-
-Routers routers_of_mesh(const Mesh& mesh, const Accounts& accounts) {
-  Names few;
-  for (const Account& account : accounts.heard) {
-    if (few.size() <= accounts.most_liars()) few.push_back(account.name);
-  }
-  const Scrutiny& scrutiny = *accounts.scrutiny;
-  verdict::Records pardons = pardons_shown_by(mesh.only(few), scrutiny.key);
-  if (scrutiny.key)
-    pardons.merge(verdict::Records(Credentials(*scrutiny.key, mesh.operator_key().parent_path()).pardons()));
-  Roll roll(accounts, pardons, {});
-  ask_for_certificates(mesh.only(few), roll);
-  Routers names = roll.living(pardons);
-  std::erase_if(names, [&](const std::string& name) {
-    const std::string id = "convicted:" + name;
-    if (!scrutiny.key) return std::ranges::all_of(accounts.heard, [&](const Account& one) { return one.holds(id); });
-    return scrutiny.standing(id) == Standing::kProven || scrutiny.awaits_pardon(id);
+  const Answers all = mesh.ask([&](const Contact& router) {
+    verdict::Records shown = pardons_shown_by(router, key);
+    const std::scoped_lock lock(mutex);
+    pardons.merge(shown);
+    return Json();
   });
-  return names;
+  all.require_any("which pardons it holds");
+  return pardons;
 }
 
 // Each conviction poll is work for the whole mesh. So f + 1 routers call one, of which one is correct, and then only
@@ -314,10 +254,10 @@ Names out_of_touch(const Mesh& mesh, const Accounts& accounts, const verdict::Re
   Names busy;
   for (const Account& account : accounts.heard) callers.insert(account.name);
   while (!callers.empty()) {
+    roll.ask_for_certificates(mesh.only({callers.begin(), callers.end()}), accounts.most_liars());
     Names few;
     while (!callers.empty() && few.size() <= accounts.most_liars())
       few.push_back(callers.extract(callers.begin()).value());
-    ask_for_certificates(mesh.only(few), roll);
     if (roll.missing().empty()) break;
     const auto call = [&](const Names& routers) {
       const Answers all = mesh.only(routers).ask(

@@ -13,11 +13,8 @@ using Links = std::multimap<std::string, std::string>;
 // What these links join to `start`, of the routers that are not `taken`. They are taken afterwards.
 Names take_all_from(const std::string& start, const Links& links, std::set<std::string>& taken);
 
-// One router may show them, as the others may be the liars. Without the operator's key, each is taken on trust.
+// One router may show them, as the others may be the liars. Throws Unreachable if none answers.
 verdict::Records pardons_shown_by(const Mesh& mesh, const std::optional<wire::OperatorKey>& key);
-
-// By the certificates that the routers show, and those of the operator's folder. Without convicts and revoked keys.
-std::set<std::string> routers_of_mesh(const Mesh& mesh, const Accounts& accounts);
 
 // The routers that were not heard, and have not signed that they hold no conviction but of the `suspects`. Any answer
 // will do from those. A router or two that are down do not count: they must be linked, and three without the convicts

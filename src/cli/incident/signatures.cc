@@ -280,8 +280,8 @@ void Signatures::weigh_keys(const Accounts& accounts, Support& support) {
       if (account.is_cut_off() == is_cut_off) heard.push_back(account.name);
     }
   }
-  heard.resize(std::min(heard.size(), std::max(support.f, credentials.most_compromised().value_or(0)) + 1));
-  ask_for_credentials(mesh_, heard, credentials);
+  const size_t enough = std::max(support.f, credentials.most_compromised().value_or(0)) + 1;
+  if (ask_for_credentials(mesh_.only(heard), enough, credentials).answers.empty()) signers_.clear();  // any may be dead
   support.f = credentials.most_compromised().value_or(support.f);
   const verdict::ExcludedSet pardons(credentials.pardons(), 0);
   std::erase_if(signers_, [&](const auto& one) { return pardons.is_dead_key(one.first.first, one.first.second); });

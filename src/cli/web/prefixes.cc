@@ -20,7 +20,8 @@ void Prefixes::fetch(const std::vector<uint32_t>& routers, const incident::Mesh&
         incident::names_of(wire::peek<pb::Certificate>(certificate->envelope).value().prefixes());
     return true;
   };
-  mesh.only({accounts.heard[turn_++ % accounts.heard.size()].name}).ask([&](const incident::Contact& contact) {
+  const incident::Mesh one = mesh.only({accounts.heard[turn_++ % accounts.heard.size()].name});
+  std::ignore = one.ask([&](const incident::Contact& contact) {  // the list stays marked as cut
     incident::ask_for_advertisements(contact.client, routers, take);
     return Json();
   });

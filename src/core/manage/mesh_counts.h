@@ -6,13 +6,13 @@
 
 namespace tallymesh {
 
-// Without convicts. After a start behind a cut the map ends there, and the router's certificate gives the size.
-inline size_t routers_in_mesh(const routing::Topology& topology, const verdict::ExcludedSet& excluded,
-                              const wire::Certificate& own) {
-  const std::vector<RouterId> known = routing::certified_from(topology, own.id);
+// Without convicts. After a start behind a cut the map ends there, and sync/mesh_size.h gives the size.
+inline size_t routers_in_mesh(const routing::Topology& topology, const verdict::ExcludedSet& excluded, RouterId self,
+                              size_t certified_size) {
+  const std::vector<RouterId> known = routing::certified_from(topology, self);
   const bool is_whole = std::ranges::all_of(known, [&](RouterId one) { return topology.certificate(one) != nullptr; });
   const size_t convicts = std::ranges::count_if(known, [&](RouterId one) { return excluded.is_convicted(one); });
-  return std::max<size_t>(known.size(), is_whole ? 0 : own.mesh_size) - convicts;
+  return std::max<size_t>(known.size(), is_whole ? 0 : certified_size) - convicts;
 }
 
 // Each once. A router that was removed still has its links in its last certificate, and those are left out.

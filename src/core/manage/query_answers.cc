@@ -17,6 +17,7 @@ std::optional<pb::Signed> QueryAnswers::answer(Bytes query) {
   const auto asked = wire::read_query(query);
   if (!asked) return std::nullopt;
   congested_.clear();
+  held_orders_.clear();
   operator_key_ = wire::operator_key_item(context_.self.operator_key.current());
   pb::Holding says;
   says.set_router(number(context_.self.id()));
@@ -40,9 +41,9 @@ std::optional<pb::Signed> QueryAnswers::answer(Bytes query) {
 void QueryAnswers::add_counts(pb::Holding& says) {
   const routing::Topology& topology = context_.topology;
   const verdict::ExcludedSet& excluded = context_.ledger.excluded();
-  const std::tuple now(topology.revision(), topology.certificates_seen(), says.convicted_size());
+  const std::tuple now(topology.revision(), topology.certificates_seen(), says.convicted_size(), certified_size_());
   if (!counted_ || counted_->as_of != now) {
-    MapCounts counts{now, routers_in_mesh(topology, excluded, context_.self.certificate)};
+    MapCounts counts{now, routers_in_mesh(topology, excluded, context_.self.id(), certified_size_())};
     for_each_link(topology, [&](RouterId, const routing::Edge& edge) { counts.links_down += edge.up ? 0 : 1; });
     counted_ = counts;
   }
@@ -83,11 +84,19 @@ bool QueryAnswers::holds_congested_run(std::string_view item, std::string_view f
   return wire::run_item(ids) == item;
 }
 
+bool QueryAnswers::holds_order(std::string_view item) {
+  if (held_orders_.empty()) {
+    for (const pb::Signed& order : orders_.held()) held_orders_.insert(wire::order_item(order));
+  }
+  return held_orders_.contains(std::string(item));
+}
+
 bool QueryAnswers::holds(std::string_view item) {
   if (const std::string_view first_id = wire::first_id_of_run(item); !first_id.empty())
     return wire::is_congested_item(first_id) ? holds_congested_run(item, first_id) : holds_run(item, first_id);
   if (item.starts_with(wire::kRecordItem))
     return context_.ledger.records().contains(std::string(item.substr(wire::kRecordItem.size())));
+  if (item.starts_with(wire::kOrderItem)) return holds_order(item);
   if (item == operator_key_) return true;
   std::vector<std::string> words = absl::StrSplit(std::string(item), absl::MaxSplits(':', limits::kLongestSegment));
   // Routers differ in whether they know that a name was given out again: see manage/namesakes.h.

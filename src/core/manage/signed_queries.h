@@ -27,8 +27,10 @@ class SignedQueries {
   };
 
   SignedQueries(control::Context& context, const audit::Admissions& admissions, const Orders& orders,
-                std::function<bool()> is_running)
-      : context_(context), query_answers_(context, admissions, orders), is_running_(std::move(is_running)) {}
+                std::function<size_t()> certified_size, std::function<bool()> is_running)
+      : context_(context),
+        query_answers_(context, admissions, orders, std::move(certified_size)),
+        is_running_(std::move(is_running)) {}
 
   // Questions that come faster than signers answer them wait, and share a query. False if it is too long, or too many
   // are waiting.

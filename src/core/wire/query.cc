@@ -25,6 +25,10 @@ std::string operator_key_item(const crypto::PublicKey& key) {
   return fmt::format("operator:{:02x}", fmt::join(key, ""));
 }
 
+std::string order_item(const pb::Signed& order) {
+  return fmt::format("{}{:02x}", kOrderItem, fmt::join(signature_id(order), ""));
+}
+
 std::string run_item(std::span<const std::string_view> ids) {
   const crypto::Digest digest = crypto::sha256(as_bytes(fmt::format("{}\n", fmt::join(ids, "\n"))));
   return fmt::format("{}{:02x}:{}", kRunItem, fmt::join(std::span(digest).first(kRunDigestBytes), ""), ids.front());

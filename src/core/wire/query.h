@@ -20,6 +20,8 @@ std::string down_item(std::string_view a, std::string_view b);
 std::string dead_key_item(uint32_t router, uint32_t generation);
 std::string record_item(std::string_view key);
 std::string operator_key_item(const crypto::PublicKey& key);
+std::string order_item(const pb::Signed& order);
+inline constexpr std::string_view kOrderItem = "order:";
 inline constexpr std::string_view kDeadKeyItem = "dead";
 inline constexpr std::string_view kRecordItem = "record:";
 

@@ -163,13 +163,21 @@ Json traffic(const CommandTarget& target, const Json& /*request*/) {
 
 Json running_files(const CommandTarget& target, const Json& /*request*/) { return describe_files(target.config); }
 
-Json operators_words(const CommandTarget& target, const Json& /*request*/) {
-  const wire::OperatorsWords words = target.router.operators_words();
-  return {{"key", to_hex(words.key)},
-          {"certificates", hex(words.certificates)},
-          {"pardons", hex(words.pardons)},
-          {"orders", hex(words.orders)},
-          {"convicts", words.convicts}};
+// A rotation must also keep the certificates that only stored rounds of probes rest on, which takes the disk.
+std::function<Json()> gather_operators_words(const CommandTarget& target, const Json& request) {
+  const auto config = request.value("of_probes", false) ? std::optional(target.config) : std::nullopt;
+  return [words = target.router.operators_words(), config]() mutable -> Json {
+    if (config) std::ranges::move(certificates_of_rounds(mesh_folder(*config)), std::back_inserter(words.certificates));
+    return {{"key", to_hex(words.key)},
+            {"certificates", hex(words.certificates)},
+            {"pardons", hex(words.pardons)},
+            {"orders", hex(words.orders)},
+            {"convicts", words.convicts}};
+  };
+}
+
+Json operators_words(const CommandTarget& target, const Json& request) {
+  return gather_operators_words(target, request)();
 }
 
 Json prove_name(const CommandTarget& target, const Json& request) {
@@ -293,6 +301,7 @@ std::function<Json()> answer_question(const CommandTarget& target, const Json& r
   if (!is_of_kind(wanted, CommandKind::kQuestion))
     throw BadInput("the NOC's listener is read-only; '" + wanted + "' needs the router's own control socket");
   if (wanted == "status") return gather_status(target, request);
+  if (wanted == "signed") return gather_operators_words(target, request);
   if (wanted == "probes") return gather_probes(target, request);
   if (wanted == "files") return [config = target.config] { return describe_files(config); };  // it may have many routes
   return [answer = std::make_shared<Json>(run_command(target, request))] { return std::move(*answer); };

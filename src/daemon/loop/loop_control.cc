@@ -24,7 +24,7 @@ void Daemon::Loop::on_command(const Json& request, const ControlServer::Reply& r
     return failed_check.empty() ? reload(reply) : end_reload(reply, failed_check);
   }
   if (request.at("command") == "customer") return customers_.answer(request, reply);
-  if (request.at("command") == "files" || request.at("command") == "probes" ||
+  if (request.at("command") == "files" || request.at("command") == "probes" || request.at("command") == "signed" ||
       (request.at("command") == "status" && request.value("full", false)))
     return reply_with_map(request, reply);
   const Json answer = run_command(command_target(), request);

@@ -7,6 +7,7 @@
 #include <set>
 
 #include "base/codec.h"
+#include "base/limits.h"
 #include "operator/bad_input.h"
 #include "operator/evidence_file.h"
 #include "wire/signed.h"
@@ -45,6 +46,17 @@ std::pair<uint64_t, Bytes> next_record(Reader& reader) {
   const auto length = reader.get<uint32_t>();
   const auto time_ms = reader.get<uint64_t>();
   return {time_ms, reader.take(length)};
+}
+
+// A hub has gigabytes of rounds, so this reads no further.
+Buffer first_record_in(const fs::path& file) {
+  const Descriptor in(::open(file.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
+  uint32_t length = 0;
+  if (::pread(in.get(), &length, sizeof length, 0) != sizeof length || length > 3 * limits::kLargestCertificate)
+    return {};
+  Buffer record(sizeof length + sizeof(uint64_t) + length);
+  record.resize(std::max<ssize_t>(0, ::pread(in.get(), record.data(), record.size(), 0)));
+  return record;
 }
 
 bool is_evidence(Bytes part) {
@@ -96,6 +108,23 @@ void RoundFiles::add(const fs::path& folder, const pb::ProbeEvidence& certificat
   checked(::fdatasync(open.file.get()), what);
   open.bytes += records.size();
   open_[folder] = std::move(open);
+}
+
+std::vector<pb::Signed> certificates_of_rounds(const fs::path& state) {
+  std::map<std::string, pb::Signed> by_signature;
+  std::error_code absent;
+  for (const fs::path& folder : fs::directory_iterator(state / "probes", absent)) {
+    for (const uint64_t number : numbers_in(folder)) {
+      const Buffer first = first_record_in(file_of_rounds(folder, number));
+      Reader reader(first);
+      pb::ProbeEvidence part;
+      if (!wire::parse(part, next_record(reader).second)) continue;
+      for (const pb::Signed& one : part.certificates()) by_signature.try_emplace(one.signature(), one);
+    }
+  }
+  std::vector<pb::Signed> all;
+  std::ranges::transform(by_signature, std::back_inserter(all), [](const auto& one) { return one.second; });
+  return all;
 }
 
 StoredRounds read_rounds(const fs::path& folder, uint64_t from_ms, uint64_t until_ms, size_t most_bytes) {

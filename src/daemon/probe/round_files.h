@@ -50,6 +50,9 @@ struct StoredRounds {
   size_t left_out = 0;   // later rounds, for want of room
 };
 
+// Those that the rounds of all links rest on, each once. From any thread.
+std::vector<pb::Signed> certificates_of_rounds(const std::filesystem::path& state);
+
 // From any thread. What cannot be read is missing.
 StoredRounds read_rounds(const std::filesystem::path& folder, uint64_t from_ms, uint64_t until_ms,
                          size_t most_bytes = 8 << 20);

@@ -18,7 +18,6 @@ constexpr Duration kPatienceWithRefusals = limits::kDelta * 1s + 2s;
 constexpr std::string_view kWaitingState = "it forwards, but may lack verdicts, and neither seals nor answers";
 
 constexpr size_t kMostNamedInAlarm = 10;
-constexpr size_t kMostNamedInStatus = 64;
 
 }  // namespace
 
@@ -173,7 +172,6 @@ std::string History::in_words(std::span<const RouterId> routers) const {
 std::vector<std::string> History::waits_for() const {
   std::vector<RouterId> routers = refusals_.may_lack_verdicts() ? behind_refusals() : std::vector<RouterId>();
   if (routers.empty()) routers = ledger_.has_history() && !refusals_.may_lack_verdicts() ? uncertified_ : away_;
-  routers.resize(std::min(routers.size(), kMostNamedInStatus));
   std::vector<std::string> names;
   names.reserve(routers.size());
   for (const RouterId router : routers) names.push_back(topology_.name_of(router));

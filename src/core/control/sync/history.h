@@ -11,9 +11,9 @@
 
 #include "base/pacing.h"
 #include "control/sync/absence.h"
+#include "control/sync/mesh_size.h"
 #include "control/sync/refusals.h"
 #include "manage/event_writer.h"
-#include "manage/mesh_size.h"
 
 namespace tallymesh {
 
@@ -30,8 +30,8 @@ class History {
         topology_(topology),
         event_writer_(event_writer),
         absence_(self, clock, ledger_sync, flooding, topology),
-        refusals_(self, clock, links, ledger, ledger_sync, flooding, topology),
-        size_(self, ledger, topology) {}
+        size_(self, ledger, topology),
+        refusals_(self, clock, links, ledger, ledger_sync, flooding, topology, size_) {}
 
   // After the ledger's.
   void load(const std::map<std::string, std::string>& stored);
@@ -60,8 +60,8 @@ class History {
   bool awaits_last_records() const { return lacks_only_a_voucher() && level_at_ && !has_heard_all(); }
   // It has no history, and has heard every router, or has waited long for the rest.
   bool needs_resume() const { return lacks_only_a_voucher() && !owes_resume_ && (has_heard_all() || has_alarmed_); }
-  // Of the routers that it waits for, as many as are worth showing.
   std::vector<std::string> waits_for() const;
+  size_t certified_size() const { return size_.routers(); }
 
   // `tally resume`: the operator's word that the routers which this one reaches know all that there is to know.
   // `listed` is how many routers the mesh file has, if the operator has that at hand. Returns why not, or nothing.
@@ -97,8 +97,8 @@ class History {
   const routing::Topology& topology_;
   EventWriter& event_writer_;
   Absence absence_;
-  Refusals refusals_;
   MeshSize size_;
+  Refusals refusals_;
   Ticker size_reviews_{200ms};
   std::optional<Instant> refusal_alarm_at_;
   bool is_resumed_ = false;

@@ -71,6 +71,14 @@ std::set<std::string> left_out_by(const wire::OperatorKey& key, const verdict::L
   return ids;
 }
 
+// The former certificate, if a new key has taken the router's terms back to before it. Only a backup signs that.
+const wire::Certificate* with_later_terms(const routing::Node& node) {
+  if (!node.former || node.former->generation >= node.certificate->generation) return nullptr;
+  const bool is_later =
+      wire::serial_of_terms(node.former->message()) > wire::serial_of_terms(node.certificate->message());
+  return is_later ? node.former.get() : nullptr;
+}
+
 }  // namespace
 
 wire::OperatorKey keeping_stored(const wire::OperatorKey& key, const std::map<std::string, std::string>& stored) {
@@ -121,9 +129,22 @@ wire::OperatorsWords KeyRotation::held() const {
   for (size_t id = 0; id < topology_.size(); ++id) {
     if (const auto* certificate = topology_.certificate(wire::router_id(id)))
       add(words.certificates, certificate->envelope);
+    if (const auto* former = with_later_terms(topology_.node(wire::router_id(id))))
+      add(words.certificates, former->envelope);
   }
   for (const wire::Certificate& certificate : topology_.kept()) add(words.certificates, certificate.envelope);
   return words;
+}
+
+void KeyRotation::tell_of_old_terms() {
+  if (std::exchange(certificates_seen_, topology_.certificates_seen()) == topology_.certificates_seen()) return;
+  for (size_t id = 0; id < topology_.size(); ++id) {
+    const routing::Node& node = topology_.node(wire::router_id(id));
+    if (!with_later_terms(node) || !told_of_.emplace(id, node.certificate->generation).second) continue;
+    event_writer_.note("alarm", fmt::format("the new key of {} was certified from a backup, and may have old links and "
+                                            "prefixes: run `tally keygen` with the latest mesh file",
+                                            node.certificate->name));
+  }
 }
 
 bool KeyRotation::is_revoked(std::string_view key) const {

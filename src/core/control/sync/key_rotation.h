@@ -28,6 +28,8 @@ class KeyRotation {
   bool has_lost_only_forgeries() const { return has_lost_only_forgeries_; }
   Forgeries& forgeries() { return forgeries_; }
   void tell_of_left_out(const Orders& orders);
+  // Of each router whose new key has older terms than the one before had.
+  void tell_of_old_terms();
   // Of the ledger and the map.
   wire::OperatorsWords held() const;
   // Whether a pardon names this key of a router's.
@@ -53,6 +55,8 @@ class KeyRotation {
   EventWriter& event_writer_;
   Forgeries forgeries_{self_, ledger_, topology_};
   bool has_lost_only_forgeries_ = false;
+  uint64_t certificates_seen_ = 0;
+  wire::KeyNumbers told_of_;
   wire::OperatorKey listed_;        // as in operator.pub, without what only this router keeps
   crypto::Digest remembered_{};     // of the stored key
   std::set<RouterId> disbelieved_;  // neighbours that have passed on, in this session, what operator.pub refuses

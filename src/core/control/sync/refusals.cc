@@ -19,13 +19,13 @@ bool would_change_a_verdict(const verdict::Record& record, const verdict::Record
 }
 
 // An old operator.pub refuses certificates too, and then the map ends before the partition does.
-size_t largest_partition(const routing::Topology& topology, const wire::Self& self) {
-  const std::vector<RouterId> partition = routing::joined_to(topology, self.id());
+size_t largest_partition(const routing::Topology& topology, RouterId self, const MeshSize& size) {
+  const std::vector<RouterId> partition = routing::joined_to(topology, self);
   const auto is_known = [&](RouterId router) { return topology.certificate(router) != nullptr; };
   const bool is_all_mapped = std::ranges::all_of(partition, [&](RouterId router) {
     return std::ranges::all_of(topology.node(router).edges, is_known, &routing::Edge::to);
   });
-  return is_all_mapped ? partition.size() : std::max<size_t>(partition.size(), self.certificate.mesh_size);
+  return is_all_mapped ? partition.size() : std::max(partition.size(), size.routers());
 }
 
 // As many as a correct router has seen. The partition has no router whose key is dead.
@@ -148,13 +148,13 @@ void Refusals::survey() {
     if (at != self_.id()) blockers.insert(at);
   }
   blockers_.assign(blockers.begin(), blockers.end());
-  hears_too_few_ = !border.empty() && 2 * heard.size() < largest_partition(topology_, self_);
+  hears_too_few_ = !border.empty() && 2 * heard.size() < largest_partition(topology_, self_.id(), size_);
   const auto may_be_old = [&](RouterId blocker) { return topology_.node(blocker).may_have_old_key; };
   old_blockers_.clear();
   if (hears_too_few_ && !self_.operator_key.retired().empty())
     std::ranges::copy_if(blockers_, std::back_inserter(old_blockers_), may_be_old);
   is_certain_ = verdict::need_more_than(liars(), border);
-  if (2 * heard.size() <= self_.certificate.mesh_size) return;
+  if (2 * heard.size() <= size_.routers()) return;
   was_certain_ = false;
   were_old_blockers_.clear();
 }

@@ -14,20 +14,23 @@
 
 #include "control/flood/flooding.h"
 #include "control/sync/ledger_sync.h"
+#include "control/sync/mesh_size.h"
 
 namespace tallymesh {
 
 class Refusals {
  public:
   Refusals(const wire::Self& self, const Clock& clock, const link::Neighbors& links, verdict::Ledger& ledger,
-           const verdict::LedgerSync& ledger_sync, routing::Flooding& flooding, const routing::Topology& topology)
+           const verdict::LedgerSync& ledger_sync, routing::Flooding& flooding, const routing::Topology& topology,
+           const MeshSize& size)
       : self_(self),
         clock_(clock),
         links_(links),
         ledger_(ledger),
         ledger_sync_(ledger_sync),
         flooding_(flooding),
-        topology_(topology) {}
+        topology_(topology),
+        size_(size) {}
 
   // After the ledger's.
   void load(const std::map<std::string, std::string>& stored);
@@ -70,6 +73,7 @@ class Refusals {
   const verdict::LedgerSync& ledger_sync_;
   routing::Flooding& flooding_;
   const routing::Topology& topology_;
+  const MeshSize& size_;
   std::set<RouterId> senders_;                                            // in their present sessions
   std::map<RouterId, std::set<std::pair<RouterId, uint32_t>>> convicts_;  // by sender, with their generations
   std::vector<RouterId> blockers_;

@@ -1,4 +1,4 @@
-#include "manage/mesh_size.h"
+#include "control/sync/mesh_size.h"
 
 namespace tallymesh {
 namespace {

@@ -1,0 +1,17 @@
+# order-confirmed-by-one-disk: an order that one cut-off router had was confirmed
+
+**State:** fixed.
+
+**Found by.** A tester.
+
+**How it showed.** `tally avoid x` at a router that was cut off exited with 0, and said that traffic kept off x. It did not. That router lost its disk, and no router ever had the order.
+
+**Cause.** One router's disk was enough for `avoid`, `clear` and `order`.
+
+**Fix.** The routers sign for the order, by a new item of the query, as for a pardon. Those that have not are named. The status is 3 unless over (n + `f`) / 2 have it, as many as stand behind any complete answer. The router that is to be avoided may be dead, so it does not count against that.
+
+**Not taken.** To demand every router, as a pardon does. Orders are given when something is broken, and a large mesh always has a router down, so 3 would be the everyday status. A router that lacks a pardon believes a thief, while one that lacks an order only routes as before.
+
+**Test.** The first six in `test_roster.py` try each of these commands against each state of a router.
+
+**Cost.** One poll of the mesh. At one socket, on three busy cores, `avoid` took a median of 0.06 s before and 0.08 s now with 7 routers, and 0.05 s and 0.12 s with 70 (seven runs each, alternately). It was not timed at 640. Routers of 0.4.0 cannot sign for an order, so they are named unless they took it themselves, and the status is 3 while they are most of the mesh. So it is in a mesh that waits for `tally resume`.
