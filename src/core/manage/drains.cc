@@ -45,7 +45,15 @@ void Drains::on_inventory(RouterId from, const pb::Inventory& inventory) {
 
 void Drains::recall(RouterId from, const pb::Signed& advertisement, uint32_t signed_under) {
   const auto says = wire::peek<pb::Advertisement>(advertisement);
-  if (!says || says->drains_version() == 0 || BootId{says->boot()} == self_.boot) return;
+  if (!says || says->drains_version() == 0) return;
+  // One that this process has signed, and does not remember, is from after the snapshot that it was resumed from.
+  if (BootId{says->boot()} == self_.boot || BootId{says->boot()} == saved_in_) {
+    if (says->drains_version() <= version_ || !wire::open<pb::Advertisement>(advertisement, self_.certificate.key))
+      return;
+    is_given_a_drain_ &= says->drained();
+    given_router_.reset();
+    given_links_.clear();
+  }
   // A thief of the key could choose the highest, which no undo would outbid, not even under the next key.
   if (std::cmp_greater(says->drains_version(), (clock_.mesh().time_since_epoch() / 1ms) + kMostMsAhead)) return;
   pb::KeptDrains kept;
@@ -137,6 +145,7 @@ void Drains::save_change() {
 }
 
 void Drains::save() {
+  saved_in_ = self_.boot;
   is_adopted_ = true;
   advertise();
   claim();

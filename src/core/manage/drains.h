@@ -59,6 +59,8 @@ class Drains {
   std::set<RouterId> heard_;                        // since the start
   std::map<RouterId, uint64_t> stored_;             // the version that each neighbour has stored
 
+  std::optional<BootId> saved_in_;  // the last change. A restore that is noticed begins another boot
+
   // The operator's commands since this start.
   bool is_given_a_drain_ = false;
   std::optional<bool> given_router_;  // whether it lasts
