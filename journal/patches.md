@@ -36,6 +36,8 @@ Designs that were built and lost, or were not finished. Each lies beside the pag
 | [slow-commit-drops-links.patch](bugs/open/slow-commit-drops-links.patch) | 48618197 |
 | [spent-liar.patch](bugs/open/spent-liar.patch) | d48b762a |
 | [stale-pardon.patch](bugs/open/stale-pardon.patch) | 2fbf4f7a |
+| [second-restore-is-lossy.patch](bugs/open/second-restore-is-lossy.patch) | cc488ddc |
+| [stale-site-seals-map.patch](bugs/open/stale-site-seals-map.patch) | cc488ddc |
 | [stale-site-seals.patch](bugs/open/stale-site-seals.patch) | 88f07b6e |
 | [thin-victim-comes-home.patch](bugs/open/thin-victim-comes-home.patch) | 16bf837b |
 | [two-surges.patch](bugs/open/two-surges.patch) | 9e950c42 |

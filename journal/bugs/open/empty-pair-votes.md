@@ -1,7 +1,7 @@
 # empty-pair-votes: two routers with empty disks called themselves caught up, and sealed the empty set
 
-**State:** partly fixed; the rest is impossible.
-**Limit:** Routers that have all lost their disks, and reach only each other, forward without the old verdicts, though they seal nothing and raise an alarm; they seal and answer without them too if they reach a router that says that it has a history, and lacks those verdicts: a compromised one, or one that has run on behind a cut.
+**State:** partly fixed; the rest was tried and failed.
+**Known issue:** Routers that have all lost their disks, and reach only each other, forward without the old verdicts, though they seal nothing and raise an alarm; they seal and answer without them too if they reach a router that says that it has a history, and lacks those verdicts: a compromised one that is not convicted, or one that has run on behind a cut.
 
 **Now.** Most of a mesh no longer begins a history: all of it must be joined, or the operator must say so. `EmptyDisksThatAreMostOfAMeshInItsFirstWeek` passes. Two things are left. The pair still forwards, for the reason below, and now says so in an alarm. And one liar's word gives a history to a router that reaches nobody else (`AnEmptyDiskThatHearsOnlyALiar`): it has the inputs of `AnEmptyDiskBesideOneThatWasKept`, which must seal. What follows is from before [that design](../../decisions/whole-stores.md), which lists the tests that changed.
 
@@ -61,3 +61,11 @@ For the seals, this page called it a trade-off. But any wait must also hold up a
 That makes this half a decision, and no proof: promise 18 already gives way for empty disks alone and for hosts without NTP.
 A wait for a quorum would not end it either, as the verdict may be on the smaller side. And the seal is true: it says what that router and its side obey.
 `test_whole_answers.py -k has_run_on` asserts that the seals are equal and the status is 3. `test_behind.py -k gives_no_verdicts` has empty disks alone.
+
+## A known issue again
+
+Its reader called the seals half a decision, and no proof, so this should not have become a limit. The argument about forwarding stands.
+
+[A convict's word no longer counts](../fixed/convict-ends-the-wait.md). That of any other liar still does, so one can also end the wait of a mesh whose hosts have all rebooted: it says what a correct router that has stayed up says.
+To need more than `f` vouchers was weighed again, and not built. `tally resume` at one router would then end no wait, nor would one router that has stayed up, and the manual promises both.
+An operator's signature would serve for the first, but needs the operator's key after every power cut, and a way to keep it from being replayed after the next.

@@ -47,4 +47,4 @@ And a rollback that shows as no stall of 250 ms leaves the same summaries as a n
 
 **The argument, checked.** For the epoch it stands, though not because the disk is rolled back too: a router could ask its neighbours before each seal. But the snapshot can be taken between their answer and the seal, and no input then comes before the second one.
 `SealsNoEpochTwiceOrAtLeastWithTheSameSet` is expected to fail, and first asserts the same set. By reading, another set needs a record that was lost with over 20 s of memory, and no correct neighbour that runs on: that is [old-pair-votes](old-pair-votes.md).
-A second rollback within minutes is not beyond a fix, as a correct end names its stall and a dropper in between cannot. It looks only like a true pause of which a dropper makes use, so its verdict is the price of the ration. It has no test.
+A second rollback within minutes is not beyond a fix, as a correct end names its stall and a dropper in between cannot. It looks only like a true pause of which a dropper makes use, so its verdict is the price of the ration. That is no proof, so it is a known issue of its own: [second-restore-is-lossy](second-restore-is-lossy.md).

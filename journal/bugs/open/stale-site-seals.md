@@ -1,6 +1,6 @@
 # stale-site-seals: running routers that missed a rotation seal without a verdict that they refuse
 
-**State:** partly fixed; the rest was not reached.
+**State:** partly fixed; the rest was tried and failed.
 **Known issue:** If the operator's old key was lost, running routers that still have the old `operator.pub`, can check the certificates of at most `f` routers that have the new one, have a running neighbour that lacks the newer verdicts too, and are joined to the rest of the mesh through at most `f` routers raise an alarm, but seal without verdicts that rest on the new key. So do the routers behind them. `tally` there says that its answer may be behind.
 
 **How it showed.** It is the limit of the fix for [old-image-misses-convictions](../fixed/old-image-misses-convictions.md), and was found in writing that.
@@ -79,3 +79,10 @@ So each router advertises how many keys its `operator.pub` has retired. One that
 
 **What is left.** The site checks an advertisement by its certificate. If it has heard at most `f` such routers before the rest were certified by the new key, or has restarted since, it has no proof: `SealsNothingEitherIfTheRestHaveNewCertificates` is expected to fail.
 No fix can exist where those routers have new keys of their own too. Where they have not, they could show their old certificates, which was not built.
+
+## A map that ends at the gate
+
+**Tried.** [A router also waits if it hears under half of the mesh and lacks certificates](stale-site-seals-map.patch). The expected failure then holds, and so do the other tests of old keys. Unlike the first patch, this gives a liar nothing against routers whose map is whole.
+But it was played against a site that restarts behind a cut, with a liar at its gate: one forged record stopped all three routers' seals, in a mesh that had never had a rotation. And by reading, a site that has run on behind a cut keeps its old map, and still seals wrongly. So it would add a bug and close none, and was not kept.
+
+**Weighed.** To check an advertisement by the certificate that the site already has would serve that running site. But only the router at the gate would learn of the rotation, as it relays nothing that it cannot check.
