@@ -35,7 +35,7 @@ A host's route with a metric over 2048 loses to `tallyd`'s and beat the discard 
 
 The boot's unit read only `tallyd.yaml`, so a file that was no YAML, or had `tun` or `routes` misspelt, failed open just when `tallyd` could not start. So each run saves what it routes, and the unit adds that too unless the files are sound.
 To parse what is left of the file would miss a file that is cut short, and a damaged certificate. To add the saved routes always would outlast a sound file that has no device any more.
-The state folder is sought in its usual place, and by the file's line for `state_dir` alone. A router whose folder is elsewhere, and whose mistake is in that line, still fails open.
+The state folder is sought in its usual place, and by the file's line for `state_dir` alone. The service also [keeps a copy in the usual place](../bugs/fixed/discard-fails-open.md).
 
 ## Smaller choices
 

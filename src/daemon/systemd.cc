@@ -5,6 +5,7 @@
 
 #include <asio/post.hpp>
 #include <asio/thread_pool.hpp>
+#include <future>
 
 namespace tallymesh {
 namespace {
@@ -29,16 +30,21 @@ std::optional<Descriptor> take_stored_descriptor() {
 }
 
 // A failure costs only the time of the next restart.
-void store_descriptor(const Descriptor& descriptor) {
+void store_descriptor(int descriptor) {
   empty_descriptor_store();
-  tell_manager([copy = std::make_shared<Descriptor>(::fcntl(descriptor.get(), F_DUPFD_CLOEXEC, 0))] {
+  tell_manager([copy = std::make_shared<Descriptor>(::fcntl(descriptor, F_DUPFD_CLOEXEC, 0))] {
     const int number = copy->get();
     sd_pid_notify_with_fds(0, 0, "FDSTORE=1\nFDNAME=tun", &number, 1);
   });
 }
 
 void drop_stored_descriptor() {
-  if (take_stored_descriptor()) empty_descriptor_store();
+  if (std::getenv("LISTEN_FDS") == nullptr) return;  // this run may have closed its own by now
+  empty_descriptor_store();
+  const auto sent = std::make_shared<std::promise<void>>();
+  const std::future<void> is_sent = sent->get_future();
+  tell_manager([sent] { sent->set_value(); });
+  is_sent.wait_for(1s);
 }
 
 void report_ready() {

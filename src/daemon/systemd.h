@@ -20,9 +20,10 @@ namespace tallymesh {
 std::optional<Descriptor> take_stored_descriptor();
 
 // In place of any earlier one.
-void store_descriptor(const Descriptor& descriptor);
+void store_descriptor(int descriptor);
 
-// For a run without a device: the last one's would keep its routes, and nobody would read it.
+// For a run that has no device, or cannot start: the last one's would keep its routes, and nobody would read it. This
+// one may wait, for a second.
 void drop_stored_descriptor();
 
 // The device, its routes and the control socket are there, so a routing daemon may start. Links may still be down.

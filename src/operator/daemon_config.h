@@ -44,7 +44,7 @@ struct DaemonConfig {
   // Where nothing that leaves the mesh may go. Left out: the devices whose subnet holds a neighbour.
   std::optional<std::vector<std::string>> underlay_devices;
 
-  std::filesystem::path folder;  // of the file that it was read from
+  std::filesystem::path file;    // that it was read from
   std::filesystem::path roster;  // beside the certificate, if it is there at all: see roster_file.h
   std::filesystem::path state_dir = "state";
   std::filesystem::path control_socket = "control.sock";

@@ -126,7 +126,7 @@ Json describe_files(const DaemonConfig& running) {
   return {{"certificate", to_hex(as_bytes(running.router.certificate.SerializeAsString()))},
           {"operator_key", digest_text(public_key_text(running.router.operator_key))},
           {"settings", daemon_config_text(running)},
-          {"folder", running.folder.string()}};
+          {"folder", running.file.parent_path().string()}};
 }
 
 std::vector<FileDifference> compare_files(const Json& described, const MeshRouter& wanted) {

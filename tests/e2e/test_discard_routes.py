@@ -1,6 +1,8 @@
 """No packet for the mesh leaves by the host's default route, whatever has become of tallyd:  upstream - a - b."""
 import contextlib
+import os
 import select
+import shlex
 import shutil
 import signal
 import socket
@@ -11,7 +13,7 @@ import pytest
 from bgp import Bird, Frr
 from known_bug import known_bug
 from namespaces import Host, eventually, needs_root
-from plain_mesh import BIN, Anycast, Mesh, Router
+from plain_mesh import BIN, ROOT, Anycast, Mesh, Router
 from test_learned_routes import await_next_look
 from test_own_routes import way
 
@@ -175,6 +177,50 @@ def test_the_routes_come_back_if_they_are_deleted(edge: Edge) -> None:
     edge.start()
     edge.a.host.run("ip route flush type unreachable; ip -6 route flush type unreachable")
     eventually(lambda: discards(edge.a) == set(edge.settings["routes"]), "the routes")
+
+
+@pytest.mark.parametrize("fault", ["ip link set lo down; ip link set lo up", "ip link set lo down",
+                                   "sysctl -qw net.ipv6.conf.lo.disable_ipv6=1"], ids=["flap", "down", "no-ipv6"])
+def test_the_packages_watch_puts_back_what_goes_with_lo(edge: Edge, fault: str) -> None:
+    a = edge.a
+    edge.start()
+    a.kill()
+    unit = (ROOT / "packaging/tallyd-discard-watch.service").read_text()
+    command = unit.partition("ExecStart=")[2].splitlines()[0].replace("/usr/bin/tallyd", f"{BIN}/tallyd -c {a.config}")
+    a.host.start("unshare", "--pid", "--kill-child", *shlex.split(command))
+    eventually(lambda: " 00000100 " in a.host.run("cat /proc/net/netlink"), "it to listen")  # to RTNLGRP_IPV6_IFADDR
+    a.host.run(fault)
+    eventually(lambda: discards(a) == set(edge.settings["routes"]), "the routes")
+    assert edge.in_the_clear() == set()
+
+
+def test_a_start_without_a_device_or_with_another_removes_the_last_ones(edge: Edge) -> None:
+    a, saved = edge.a, edge.a.state / "discard_routes.yaml"
+    edge.start()
+    eventually(saved.exists, "the routes' file")
+    a.kill()
+    edge.settings |= {"tun": "mesh0", "routes": ["2001:db8::/32"]}
+    edge.mesh.keygen()
+    a.start()
+    eventually(lambda: "mesh0" in saved.read_text(), "the routes' file")
+    a.kill()
+    assert edge.in_the_clear() == {"10.2.0.7"} and edge.boot() == ""
+    a.prefixes.clear()
+    del edge.settings["tun"]
+    edge.mesh.keygen()
+    a.start()
+    assert edge.in_the_clear() == OF_B
+
+
+def test_a_fallback_serves_while_every_start_fails_though_the_device_was_held(edge: Edge) -> None:
+    a = edge.a
+    edge.settings["fallback_routes"] = ["10.0.0.0/8"]
+    edge.mesh.keygen()
+    a.start(as_service=True)
+    (a.folder / "control.sock").unlink()
+    (a.folder / "control.sock").mkdir()  # which is the last thing that a start makes
+    os.kill(int((a.folder / "pid").read_text()), signal.SIGKILL)
+    eventually(lambda: edge.in_the_clear() == {"10.2.0.7"}, "the device to go")
 
 
 def test_a_router_of_another_mesh_on_the_host_leaves_them_alone(edge: Edge, tmp_path: Path) -> None:

@@ -80,28 +80,67 @@ def test_the_guide_takes_three_bare_hosts_to_a_mesh_that_carries_bgps_routes(hos
     assert "Permission denied" in hosts["oslo"].run(f"{stranger} tally drain", check=False)
     assert "Permission denied" in hosts["oslo"].run(f"{stranger} cat /etc/tallymesh/router.key", check=False)
     assert hosts["oslo"].run("systemd-analyze verify --man=no tallyd.service") == ""
+    assert_a_stop_sends_nothing_in_the_clear(hosts["oslo"], hosts["tromso"])
+
+
+def assert_a_stop_sends_nothing_in_the_clear(oslo: Host, tromso: Host) -> None:
+    """Oslo gets a default route, and FRR a shorter route to its next hop. Tromso announces a prefix beyond `routes`."""
+    oslo.run("ip route add default via 192.0.2.254; vtysh -c configure -c 'ip route 10.0.0.0/7 192.0.2.254'")
+    for prefix in ("198.51.100.0/24", "203.0.113.128/25"):
+        tromso.run(f"ip route add {prefix} dev lo; vtysh -c configure -c 'router bgp 64500' -c 'network {prefix}'")
+    eventually(lambda: "via 10.3.0.1" in oslo.run("ip route show 203.0.113.128/25"), "the later announcement")
+    assert oslo.run("ip route show 198.51.100.0/24") == ""
+    oslo.run("kill $(cat /run/tallyd.pid)")
+
+    def has_timed_out() -> bool:
+        has_session = "state = Established" in oslo.run("vtysh -c 'show bgp neighbors'")
+        assert "eth0" not in oslo.run("for to in 203.0.113.{1,129} 10.3.0.1; do ip route get $to || true; done")
+        return not has_session
+
+    eventually(has_timed_out, "the session to end", 60)
 
 
 @needs_root
 def test_the_package_discards_packets_for_the_mesh_from_a_boot_until_it_is_purged(tmp_path, package):
     (tmp_path / "scratch").mkdir()
     host = BareHost("oslo", tmp_path / "scratch", tmp_path / "home")
-    mesh = re.search(r"```yaml\n(.*?)```", GUIDE, re.S)[1].replace("[10.0.0.0/8]", "[10.0.0.0/8, '2001:db8::/32']")
+    mesh = re.search(r"```yaml\n(.*?)```", GUIDE, re.S)[1].replace("0/24]}}", "0/24, '2001:db8::/32']}}")
     (tmp_path / "home" / "mesh.yaml").write_text(mesh)
     shutil.copy(package, tmp_path / "home")
     try:
         host.run("apt-get install -y ./tallymesh_*.deb && tally keygen mesh.yaml --out mesh", timeout=300)
         host.run("install -o tallymesh -m 600 mesh/routers/oslo/* /etc/tallymesh/")
-        assert host.run("systemd-analyze verify --man=no tallyd-discard.service sysinit.target") == ""
+        assert host.run("systemd-analyze verify --man=no tallyd-discard{,-watch}.service sysinit.target") == ""
         lines = host.run("cat /usr/lib/systemd/system/sysinit.target.wants/tallyd-discard.service").splitlines()
         unit = dict(line.split("=", 1) for line in lines if re.match(r"\w+=", line))
         assert "network-pre.target" in unit["Before"] and unit["AmbientCapabilities"] == "CAP_NET_ADMIN"
         rights = "--clear-groups --inh-caps=-all,+net_admin --ambient-caps=-all,+net_admin"
         host.run("ip route add unreachable 100.64.0.0/10 proto kernel metric 9999")  # not tallyd's
         host.run(f"setpriv --reuid {unit['User']} --regid {unit['Group']} {rights} {unit['ExecStart']}")
-        for command, left in (("true", 5), ("dpkg --remove tallymesh", 5), ("dpkg --purge tallymesh", 1)):
+        for command, left in (("true", 7), ("dpkg --remove tallymesh", 7), ("dpkg --purge tallymesh", 1)):
             host.run(command)
             assert host.run("ip route; ip -6 route").count("unreachable") == left
+    finally:
+        host.close()
+
+
+@needs_root
+def test_a_boot_discards_them_though_the_line_that_names_the_state_folder_is_mistyped(tmp_path, package):
+    (tmp_path / "scratch").mkdir()
+    host = BareHost("oslo", tmp_path / "scratch", tmp_path / "home")
+    mesh = re.search(r"```yaml\n(.*?)```", GUIDE, re.S)[1].replace("  metrics:", "  state_dir: /srv/mesh\n  metrics:")
+    (tmp_path / "home" / "mesh.yaml").write_text(mesh)
+    shutil.copy(package, tmp_path / "home")
+    try:
+        host.run("apt-get install -y ./tallymesh_*.deb && tally keygen mesh.yaml --out mesh", timeout=300)
+        host.run("install -o tallymesh -m 600 mesh/routers/oslo/* /etc/tallymesh/; install -d -o tallymesh /srv/mesh")
+        host.run("systemctl enable --now tallyd")
+        eventually(lambda: "10.0.0.0/8" in host.run("cat /srv/mesh/discard_routes.yaml", check=False), "the file")
+        host.run("kill $(cat /run/tallyd.pid)")
+        eventually(lambda: "tally0" not in host.run("ip link"), "the router to end")
+        host.run("ip route flush type unreachable; sed -i 's/^state_dir:/state_dir/' /etc/tallymesh/tallyd.yaml")
+        assert "tallyd.yaml:" in host.run("tallyd --discard", check=False)
+        assert "unreachable 10.0.0.0/8" in host.run("ip route")
     finally:
         host.close()
 
@@ -145,6 +184,21 @@ def test_the_packages_alone_give_an_ordinary_user_the_demo_and_the_drill(tmp_pat
 
 def test_the_package_brings_the_names_of_protocols_that_the_firewall_uses(package):
     assert "netbase" in output("dpkg-deb", "--field", package, "Depends").strip().split(", ")
+
+
+def test_the_order_that_the_manual_gives_a_routing_daemon_makes_no_cycle_at_a_boot(tmp_path, package):
+    output("dpkg-deb", "--extract", package, tmp_path)
+    units = tmp_path / "usr/lib/systemd/system"
+    manual = (ROOT / "docs/install/hosts.md").read_text()
+    for daemon in ("FRR", "BIRD"):
+        orders = re.findall(rf"(?<!never )give (?:a routing daemon|{daemon}) `(After=[^`]+)`", manual)
+        unit = Path(f"/lib/systemd/system/{daemon.lower()}.service")
+        (units / unit.name).write_text(unit.read_text() + "\n".join(["\n[Unit]", *orders]))
+    (units / "boot.target").write_text("[Unit]\nWants=tallyd.service tallyd-discard.service frr.service bird.service\n")
+    (units / "tallyd.service").write_text(re.sub("Condition.*", "", UNIT.read_text()))
+    command = ["systemd-analyze", "verify", "--man=no", units / "boot.target"]
+    said = subprocess.run(command, capture_output=True, text=True)
+    assert "cycle" not in said.stderr and "not found" not in said.stderr
 
 
 def test_systemd_rates_the_units_exposure_at_2_of_10_or_less():

@@ -5,6 +5,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
+from known_bug import known_bug
 from namespaces import eventually, needs_root
 from plain_mesh import BIN, Mesh, Router
 from test_routing_tables import TO_BLUE, Sites
@@ -28,6 +29,9 @@ static int is_late(int socket) {
 ssize_t recvmsg(int socket, struct msghdr* message, int flags) {
   return is_late(socket) ? (errno = EAGAIN, -1) : syscall(SYS_recvmsg, socket, message, flags);
 }
+ssize_t recv(int socket, void* bytes, size_t size, int flags) {
+  return is_late(socket) ? (errno = EAGAIN, -1) : syscall(SYS_recvfrom, socket, bytes, size, flags, 0, 0);
+}
 int poll(struct pollfd* all, nfds_t count, int wait_ms) {
   if (count != 1 || !is_late(all->fd)) return syscall(SYS_poll, all, count, wait_ms);
   return usleep(wait_ms == 0 ? 0 : 100000), 0;
@@ -45,7 +49,7 @@ def restart_with_late_notices(router: Router, file: Path) -> None:
 
 
 @pytest.fixture(params=[4, 6])
-def sites(request: pytest.FixtureRequest, tmp_path: Path) -> Iterator[Sites]:
+def one_table(request: pytest.FixtureRequest, tmp_path: Path) -> Iterator[Sites]:
     with Mesh(tmp_path, {"a-red": 1, "a-blue": 1}, dead_time_ms=2000) as mesh:
         sites = Sites(mesh)
         mesh.start()
@@ -53,10 +57,15 @@ def sites(request: pytest.FixtureRequest, tmp_path: Path) -> Iterator[Sites]:
         mesh.converge()
         sites.begin(request.param)
         sites.await_links()
-        sites.ip("route add unreachable {P} metric 9999 table 1020", "rule add pref 100 iif from-blue table 1020",
-                 "rule add pref 101 iif from-blue unreachable")
-        eventually(sites.is_noting_next_hops, "the kernel's notes")
         yield sites
+
+
+@pytest.fixture
+def sites(one_table: Sites) -> Sites:
+    one_table.ip("route add unreachable {P} metric 9999 table 1020", "rule add pref 100 iif from-blue table 1020",
+                 "rule add pref 101 iif from-blue unreachable")
+    eventually(one_table.is_noting_next_hops, "the kernel's notes")
+    return one_table
 
 
 def test_a_packet_by_a_route_of_which_the_kernel_has_yet_to_tell_takes_no_other_tables(
@@ -81,3 +90,11 @@ def test_nor_does_one_whose_addresses_have_long_gone_by_both(sites: Sites, tmp_p
     (tmp_path / "late").touch()
     sites.change(TO_BLUE)
     assert "red" not in {sites.send("blue") for _ in range(5)}
+
+
+def test_nor_does_one_by_the_hosts_first_other_table(one_table: Sites, tmp_path: Path) -> None:
+    (tmp_path / "late").touch()
+    one_table.change(TO_BLUE, "rule add pref 100 iif from-blue table 1020")
+    reached = one_table.send("blue")
+    with known_bug("tenant-race"):
+        assert reached != "red"

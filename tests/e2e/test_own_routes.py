@@ -116,8 +116,7 @@ def test_the_host_does_not_send_from_an_address_that_another_router_has_too(pair
     for router in pair:
         router.host.run(f"ip address add {ANYCAST[kind]}")
     pair.start()
-    named, where = (f"src {own} ", "-6 route show dev") if ":" in own else (f"inet {own} ", "address show")
-    eventually(lambda: f"src {own} " in way(a, far) and named in a.host.run(f"ip {where} tally0"), "the source")
+    eventually(lambda: f"src {own} " in way(a, far) and f"src {own} " in own_routes(a), "the source")
     a.host.run(f"ping -c 1 -i 0.1 -w 30 {far}")
 
 

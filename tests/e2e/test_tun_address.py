@@ -60,6 +60,34 @@ def is_translated(pair: Mesh, customer: Router, rule: str) -> bool:
         return bool(client.connect_ex((customer.address, 80)) == 0)
 
 
+def lan_of(router: Router) -> set[str]:
+    """The devices that a program gets if it names its LAN by the router's address, to multicast and to broadcast."""
+    return {way(router, f"{to} from {router.address}").partition(" dev ")[2].split()[0]
+            for to in ("239.255.7.7", "255.255.255.255")}
+
+
+@pytest.mark.parametrize("other_route", ["", "src 10.1.0.1"], ids=["alone", "beside-a-route-with-a-source"])
+def test_a_program_that_names_its_lan_by_the_certified_address_gets_that_lan(pair: Mesh, other_route: str) -> None:
+    a, b = pair
+    start_with_customer(pair, "lan")
+    if other_route:
+        a.host.run(f"ip route add 203.0.113.0/24 via {b.address} {other_route}")
+        eventually(lambda: a.egress_for("203.0.113.9") == "b", "the route")
+    assert a.ask("reload") == {}  # which waits for a look at the addresses
+    assert lan_of(a) == {"lan"} and f"src {a.address} " in way(a, b.address)
+
+
+def test_so_it_does_where_the_host_translates_if_lo_has_an_address_to_lend(pair: Mesh) -> None:
+    a, _ = pair
+    translate(a, MASQUERADE)
+    start_with_customer(pair, "lan")
+    without = lan_of(a)
+    a.host.run("ip address add 10.1.255.1 dev lo")
+    eventually(lambda: lan_of(a) == {"lan"}, "the device to borrow that one")
+    with known_bug("borrowed-address-takes-the-lans-multicast"):
+        assert without == {"lan"}
+
+
 @DEVICES
 def test_with_route_localnet_the_hosts_pings_and_errors_arrive(tmp_path: Path, device: str) -> None:
     with Mesh(tmp_path, {"a-b": 1}, over_ipv6=["a-b"]) as pair:  # so that its first IPv4 address is certified
@@ -73,14 +101,17 @@ def test_with_route_localnet_the_hosts_pings_and_errors_arrive(tmp_path: Path, d
 
 @pytest.mark.parametrize("rule", [MASQUERADE, REDIRECT], ids=["masquerade", "redirect"])
 def test_the_hosts_firewall_translates_to_its_certified_address(pair: Mesh, rule: str) -> None:
-    customer = start_with_customer(pair, "lan")
     translate(pair["a"], rule)
+    customer = start_with_customer(pair, "lan")
     assert is_translated(pair, customer, rule)
 
 
+@DEVICES
 @pytest.mark.parametrize("rule", [MASQUERADE, REDIRECT], ids=["masquerade", "redirect"])
-def test_so_it_does_if_that_is_on_a_device_with_a_later_name(pair: Mesh, rule: str) -> None:
-    customer = start_with_customer(pair, "vlan10")
+def test_so_it_does_by_a_rule_that_comes_later_also_on_a_device_with_a_later_name(
+    pair: Mesh, device: str, rule: str
+) -> None:
+    customer = start_with_customer(pair, device)
     translate(pair["a"], rule)
     eventually(lambda: has_borrowed(pair["a"]), "the device to borrow it")
     assert is_translated(pair, customer, rule)

@@ -70,6 +70,22 @@ def test_a_management_address_answers_only_by_its_own_device(network: Network) -
     assert not network.is_warned_of()
 
 
+@pytest.mark.parametrize("translates", [False, True], ids=["plain", "translating"])
+def test_so_it_does_after_an_edge_with_no_other_address_has_got_it_anew(tmp_path: Path, translates: bool) -> None:
+    with Mesh(tmp_path, {"a-b": 1}, over_ipv6=["a-b"]) as mesh:
+        a, prometheus = mesh["a"], customer_of(mesh, mesh["a"], "172.16.0")
+        a.host.run("ip -4 address flush lo scope global")
+        if translates:
+            a.host.run("nft 'table ip own { chain c { type nat hook postrouting priority 0; oif lo masquerade; }; }'")
+        mesh.entry("a")["settings"] = {"metrics": f"{MANAGEMENT}:9475"}
+        mesh.start()
+        assert (MANAGEMENT in a.host.run("ip address show tally0")) == translates
+        a.pause()
+        a.host.run(f"ip -4 address flush c172.16.0; ip address add {MANAGEMENT}/24 dev c172.16.0")
+        a.resume()
+        assert reads(prometheus, MANAGEMENT, 10)
+
+
 def test_so_does_one_of_ipv6(network: Network) -> None:
     for host, device, subnet in ((network.prometheus, "c172.16.0", "fd16"), (network.near, "c10.1.7", "fd17")):
         network.a.host.run(f"ip address add {subnet}::1/64 dev {device} nodad")

@@ -10,6 +10,7 @@ FRR does the same by a last resort of the kernel's for 10.0.0.0/8. By the kernel
 **Cause.** The daemon does not see the [discard routes](../../decisions/discard-routes.md), and its own routes beat them. It keeps its peer's routes until the hold timer ends.
 
 **What helps.** A null route in the daemon for the next hops' prefix, as in [the manual](../../../docs/install/hosts.md#while-tallyd-is-not-running). With it none leaks, with either daemon, and the routes come back with `tallyd`.
+[The install guide now has it](../fixed/guide-leaks-at-a-stop.md).
 
 **Why it is open.** The routes that leak are the daemon's, and look like those of a prefix that has rightly moved to an uplink. One design was built for FRR, and lost. None was built for BIRD.
 

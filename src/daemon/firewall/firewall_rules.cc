@@ -109,6 +109,7 @@ constexpr std::string_view kRules = R"(
   chain onward {{
     oif {tun} counter drop comment "would enter the mesh again, in this router's name"
     {onto_wires}
+    {onto_uplinks}
     meta priority {warned} meta priority set none
   }}
   chain not_to_its_address {{
@@ -306,6 +307,15 @@ std::string rules_for(const Wires::Found& wires, std::string_view device, std::s
   return wires.indexes.empty() ? rule : rule + fmt::format("{} {} {}", device, is_one_of(wires.indexes), action);
 }
 
+std::string rules_for(const Uplinks::Found& uplinks) {
+  if (uplinks.devices.empty()) return "";
+  std::array<std::set<std::string>, 2> prefixes;
+  for (const wire::Prefix& one : uplinks.prefixes) prefixes[wire::is_ipv4(one.address)].insert(to_text(one));
+  const std::string way = "oif " + is_one_of(uplinks.devices);
+  constexpr std::string_view kDrop = R"(counter drop comment "for a customer, but only the default route leads there")";
+  return rule_with_set(way + " ip daddr", prefixes[1], kDrop) + rule_with_set(way + " ip6 daddr", prefixes[0], kDrop);
+}
+
 // One for each family that has any of the ends.
 std::string rules_for_ends(const std::vector<Endpoint>& ends, std::string_view ipv4_key, std::string_view ipv6_key,
                            std::string (*element)(const Endpoint&), std::string_view action) {
@@ -378,12 +388,15 @@ std::string rules_of_metrics(unsigned tun, const FirewallPolicy& policy, const W
   const std::string to_neighbors = rules_for_ends(
       ends_of_links(policy), "ip daddr", "ip6 daddr", [](const Endpoint& end) { return to_text(end.address); },
       R"(counter drop comment "asks for a neighbour's metrics")");
-  return fmt::format(
-      kRulesOfMetrics, fmt::arg("tun", is_one_of({tun})), fmt::arg("port", policy.metrics->port),
-      fmt::arg("by_wires", wires.doubts.empty() ? rules_for(wires, "iif", "accept") : ""),
-      fmt::arg("by_its_own_device", policy.has_management_address ? "fib daddr . iif type local accept" : ""),
-      fmt::arg("to_listener", listener("daddr")), fmt::arg("from_listener", listener("saddr")),
-      fmt::arg("to_neighbors", to_neighbors));
+  // `fib` knows of an address at once, but sees only one device, and that may be the one that has borrowed it.
+  std::string by_its_own_device = "fib daddr . iif type local accept\n";
+  if (!wires.with_metrics_address.empty())
+    by_its_own_device += "iif " + is_one_of(wires.with_metrics_address) + " accept";
+  return fmt::format(kRulesOfMetrics, fmt::arg("tun", is_one_of({tun})), fmt::arg("port", policy.metrics->port),
+                     fmt::arg("by_wires", wires.doubts.empty() ? rules_for(wires, "iif", "accept") : ""),
+                     fmt::arg("by_its_own_device", policy.has_management_address ? by_its_own_device : ""),
+                     fmt::arg("to_listener", listener("daddr")), fmt::arg("from_listener", listener("saddr")),
+                     fmt::arg("to_neighbors", to_neighbors));
 }
 
 }  // namespace
@@ -401,6 +414,7 @@ std::string firewall_rules(unsigned tun, const FirewallPolicy& policy, const Wir
              fmt::arg("of_each_family", rules_of_family(4, is_one_of({tun})) + rules_of_family(6, is_one_of({tun}))),
              fmt::arg("onto_wires",
                       rules_for(wires, "oif", R"(counter drop comment "would fill a link's wire, past its queue")")),
+             fmt::arg("onto_uplinks", rules_for(wires.uplinks)),
              fmt::arg("answered_by_wires", rules_for(wires, "fib saddr oif", "goto answered_by_a_wire")),
              fmt::arg("from_wires", rules_for(wires, "iif", "accept")),
              fmt::arg("answers_onto_wires", rules_for(wires, "oif", "goto may_be_an_answer")),

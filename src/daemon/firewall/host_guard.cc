@@ -17,6 +17,7 @@ HostGuard::HostGuard(asio::io_context& loop, const DaemonConfig& config, unsigne
       alarm_(std::move(alarm)),
       sessions_(std::move(sessions)),
       worker_(worker),
+      uplinks_(config.state_dir / "attached_prefixes", [this] { asio::post(thread_, [this] { look_and_tell(); }); }),
       device_(device),
       policy_(config) {
   const Seen seen = look();
@@ -43,9 +44,14 @@ void HostGuard::on_link_up(const std::string& neighbor) {
 HostGuard::Seen HostGuard::look() {
   const std::vector<Interface> interfaces = read_interfaces();
   policy_.tun = device_name(device_);
-  const Wires::Found wires = wires_.look(policy_, interfaces, std::exchange(in_session_, {}));
+  Wires::Found wires = wires_.look(policy_, interfaces, std::exchange(in_session_, {}));
+  wires.uplinks = uplinks_.look(device_, policy_.certified, interfaces);
+  for (const Interface& one : interfaces) {
+    if (policy_.metrics && one.address == policy_.metrics->address) wires.with_metrics_address.insert(one.index);
+  }
   firewall_.install(policy_, wires);
   wires_.save(policy_);
+  uplinks_.save();
   firewall_.admit_detours(interfaces);
   firewall_.admit_askers();
   firewall_.admit_connections();

@@ -29,6 +29,7 @@ class HostGuard {
   bool is_own(const wire::Address& address) const { return own_.find(address).has_value(); }
   // Packets that the firewall has kept from the host for their source. Each is told once, about a second late.
   uint64_t take_spoofed() { return std::exchange(spoofed_, 0); }
+  Uplinks& uplinks() { return uplinks_; }  // for any thread
   // One for each neighbour whose wire the operator has yet to name.
   void add_faults(std::vector<UnderlayFault>& faults) const;
 
@@ -49,7 +50,8 @@ class HostGuard {
   asio::io_context& loop_;
   Alarm alarm_;
   Sessions sessions_;
-  WorkerLock& worker_;     // which asks is_own()
+  WorkerLock& worker_;  // which asks is_own()
+  Uplinks uplinks_;
   unsigned device_;        // the TUN device's index
   FirewallPolicy policy_;  // these five are the thread's
   Wires::Names in_session_;

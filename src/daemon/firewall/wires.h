@@ -10,7 +10,7 @@
 #pragma once
 
 #include "base/limits.h"
-#include "daemon/kernel/interfaces.h"
+#include "daemon/firewall/uplinks.h"
 #include "daemon/kernel/netlink.h"
 #include "daemon/kernel/resolutions.h"
 #include "operator/daemon_config.h"
@@ -44,6 +44,7 @@ struct FirewallPolicy {
         neighbors(config.neighbors),
         sources(config.sources),
         bundles(far_ends_of_bundles(config)),
+        certified(certified_prefixes(config)),
         metrics(config.metrics),
         has_management_address(!has_metrics_among_customers(config)),
         underlay_devices(config.underlay_devices),
@@ -55,6 +56,7 @@ struct FirewallPolicy {
   std::map<std::string, Endpoint> neighbors;
   std::map<std::string, wire::Address> sources;
   std::vector<Endpoint> bundles;
+  std::vector<wire::Prefix> certified;
   std::optional<Endpoint> metrics;
   bool has_management_address;  // for those
   std::optional<std::vector<std::string>> underlay_devices;
@@ -73,6 +75,9 @@ class Wires {
     std::set<unsigned> indexes;  // of those that are there, or were renamed
     Doubts doubts;
     Names awaited;  // the neighbours for which more would be guarded, once they have a session
+    // These two are not wires, and are left to the caller.
+    Uplinks::Found uplinks;
+    std::set<unsigned> with_metrics_address;
   };
 
   // `in_session` are the neighbours that had a session after the last call. Throws std::system_error.

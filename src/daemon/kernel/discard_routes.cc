@@ -7,6 +7,7 @@
 #include "daemon/api/control_server.h"
 #include "daemon/kernel/learned_routes.h"
 #include "daemon/kernel/netlink.h"
+#include "daemon/log.h"
 #include "daemon/service_user.h"
 #include "operator/files.h"
 #include "operator/key_files.h"
@@ -18,12 +19,19 @@ namespace {
 using PrefixSet = absl::flat_hash_set<wire::Prefix>;
 
 constexpr const char* kSavedDiscards = "discard_routes.yaml";  // in the state folder, with the keys of tallyd.yaml
+constexpr const char* kServiceState = "/var/lib/tallymesh";
 
 // It must be the same in every run and release, as Abseil's and the standard library's hashes are not.
 uint32_t discard_metric_for(const std::string& device) {
   uint32_t offset = 0;
   for (const unsigned char letter : device) offset = (offset * 131 + letter) % DiscardRoutes::kMetrics;
   return DiscardRoutes::kFirstMetric + offset;
+}
+
+absl::flat_hash_map<uint32_t, PrefixSet> discards_by_metric() {
+  absl::flat_hash_map<uint32_t, PrefixSet> found;
+  for (const PlainRoute& route : read_discard_routes()) found[route.metric].insert(route.prefix);
+  return found;
 }
 
 void add_or_tell_why_not(const PlainRoute& route, std::string& refusal) try {
@@ -58,17 +66,26 @@ void discard_by(const std::filesystem::path& config_file) {
   add(routes_into_mesh(LearnedRoutes::saved_prefixes(config), certified_prefixes(config)));
 }
 
+// An edge whose state folder shows no earlier run may have been given the wrong one, or its disk may not be there yet.
 bool is_fit_for_a_start(const std::filesystem::path& config_file) try {
-  read_daemon_config(config_file);
-  return true;
+  const DaemonConfig config = read_daemon_config(config_file);
+  return !config.learn_routes || config.tun.empty() || exists(config.state_dir / kSavedDiscards);
 } catch (const std::exception&) {
   return false;
+}
+
+// The service keeps a copy where a boot finds it whatever `state_dir` then says.
+std::vector<std::filesystem::path> files_of_saved_discards(const DaemonConfig& config) {
+  std::vector files{config.state_dir / kSavedDiscards};
+  if (is_service_config(config.file) && ::access(kServiceState, W_OK) == 0)
+    files.push_back(std::filesystem::path(kServiceState) / kSavedDiscards);
+  return files;
 }
 
 // The file may be no YAML, so its line for that setting is read alone. That may be the mistyped one, or missing.
 std::vector<std::filesystem::path> likely_state_folders(const std::filesystem::path& config_file) {
   std::vector<std::filesystem::path> folders{
-      config_file == kServiceConfig ? "/var/lib/tallymesh" : config_file.parent_path() / DaemonConfig().state_dir};
+      config_file == kServiceConfig ? kServiceState : config_file.parent_path() / DaemonConfig().state_dir};
   const std::string text = read_file_or_nothing(config_file);
   for (const auto line : absl::StrSplit(text, '\n')) {
     try {
@@ -84,10 +101,7 @@ std::vector<std::filesystem::path> likely_state_folders(const std::filesystem::p
 }  // namespace
 
 DiscardRoutes::DiscardRoutes(const DaemonConfig& config) : metric_(discard_metric_for(config.tun)) {
-  if (!config.learn_routes) return;
-  for (const PlainRoute& route : read_discard_routes()) {
-    if (route.metric == metric_) inherited_.push_back(route.prefix);
-  }
+  if (config.learn_routes) std::ranges::copy(discards_by_metric()[metric_], std::back_inserter(inherited_));
 }
 
 std::string DiscardRoutes::add(std::span<const wire::Prefix> prefixes) const {
@@ -110,8 +124,7 @@ void DiscardRoutes::put_before(unsigned device, const PlainRoute& route) {
 // The old ones go last, so that no packet finds neither. One that outranks is the router's whose other lies under it.
 std::string DiscardRoutes::keep_only(std::span<const wire::Prefix> prefixes, LastResorts& last_resorts) {
   const PrefixSet wanted(prefixes.begin(), prefixes.end());
-  absl::flat_hash_map<uint32_t, PrefixSet> found;  // by metric
-  for (const PlainRoute& route : read_discard_routes()) found[route.metric].insert(route.prefix);
+  auto found = discards_by_metric();
   PrefixSet unwanted = std::move(found[metric_]);
   PrefixSet outranking = std::move(found[LastResorts::kRank]);
   for (const wire::Prefix& prefix : found[kStandIn]) {
@@ -157,8 +170,25 @@ void save_discards(const DaemonConfig& config, std::span<const wire::Prefix> cer
   out << "routes" << YAML::BeginSeq;
   for (const wire::Prefix& prefix : not_within(routes, config.fallback_routes)) out << to_text(prefix);
   out << YAML::EndSeq << YAML::EndMap << YAML::Newline;
-  const std::filesystem::path file = config.state_dir / kSavedDiscards;
-  if (read_file_or_nothing(file) != out.c_str()) write_file(file, out.c_str(), {.durable = true});
+  for (const std::filesystem::path& file : files_of_saved_discards(config)) {
+    if (read_file_or_nothing(file) != out.c_str()) write_file(file, out.c_str(), {.durable = true});
+  }
+}
+
+void remove_former_discards(const DaemonConfig& config) try {
+  const std::filesystem::path saved = config.state_dir / kSavedDiscards;
+  const std::string former = exists(saved) ? Yaml::load(saved)["tun"].text_or("") : "";
+  if (former.empty() || former == config.tun) return;
+  auto found = discards_by_metric();
+  const PrefixSet kept = config.tun.empty() ? PrefixSet() : found[discard_metric_for(config.tun)];
+  for (const wire::Prefix& prefix : found[discard_metric_for(former)]) {
+    if (!kept.contains(prefix)) remove_discard_route({prefix, LastResorts::kRank});
+    remove_discard_route({prefix, discard_metric_for(former)});
+  }
+  if (!config.tun.empty()) return;
+  for (const std::filesystem::path& file : files_of_saved_discards(config)) remove(file);
+} catch (const std::exception& error) {  // a router without a device may lack the right
+  write_log(LogLevel::warn, {{"event", "routes_left"}, {"detail", error.what()}});
 }
 
 void discard_until_started(const std::filesystem::path& config_file) {

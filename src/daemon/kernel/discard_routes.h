@@ -45,6 +45,9 @@ class DiscardRoutes {
 // What a boot is to discard if the router's files are then unfit for a start. Throws std::system_error.
 void save_discards(const DaemonConfig& config, std::span<const wire::Prefix> certified_to_others);
 
+// Those of the last run, if its device had another name or this one has none.
+void remove_former_discards(const DaemonConfig& config);
+
 // For the time from a boot until tallyd starts. It needs no private key, and reads only the settings that it uses, so
 // that it may succeed where that start will fail. Throws BadInput and std::runtime_error, after it has done what it
 // can.

@@ -44,7 +44,8 @@ std::vector<Interface> read_interfaces() {
                           .subnet = assigned.subnet,
                           .is_loopback = (device.flags & IFF_LOOPBACK) != 0,
                           .has_arp = (device.flags & IFF_NOARP) == 0,
-                          .is_running = (device.flags & IFF_RUNNING) != 0});
+                          .is_running = (device.flags & IFF_RUNNING) != 0,
+                          .index = device.index});
   }
   return interfaces;
 }

@@ -8,6 +8,8 @@
 
 namespace tallymesh {
 
+inline constexpr unsigned kLoopbackDevice = 1;
+
 // One address of one device.
 struct Interface {
   std::string device;  // its own name, whatever label the address has
@@ -16,6 +18,7 @@ struct Interface {
   bool is_loopback = false;
   bool has_arp = false;  // or neighbour discovery
   bool is_running = false;
+  unsigned index = 0;  // of the device
 
   bool adjoins(const wire::Address& other) const { return wire::Prefix::covering(other, subnet.length) == subnet; }
 };

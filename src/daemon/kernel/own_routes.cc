@@ -98,8 +98,8 @@ void OwnRoutes::on_news() {
   news_.notify_one();
 }
 
-void OwnRoutes::on_frr_seen() {
-  if (!has_seen_frr_.exchange(true)) on_news();
+void OwnRoutes::note(std::atomic<bool>& fact) {
+  if (!fact.exchange(true)) on_news();
 }
 
 void OwnRoutes::follow(const std::stop_token& stop) {
@@ -199,9 +199,17 @@ std::string OwnRoutes::put_discards_under(const Prefixes& prefixes) {
   return discards_.keep_only(prefixes, last_resorts_);
 }
 
-// Only the device's own address serves `masquerade` and `redirect`. FRR counts for good, as it may only be restarting.
-void OwnRoutes::serve_translation(MeshSources& sources) {
-  const bool is_wanted = sources.is_certified && sources.ipv4 && translates_to_devices_addresses();
+// Each reason counts for good, and so does FRR, as it may only be restarting.
+void OwnRoutes::borrow_if_needed(MeshSources& sources, bool has_borrowed) {
+  if (!sources.ipv4) return;
+  has_translated_ = has_translated_ || translates_to_devices_addresses();
+  if (!sources.would_mislead_frr) {
+    const bool serves_routes = (has_borrowed && !has_read_all_) || has_route_without_source_;
+    if (has_translated_ || has_legacy_nat() || (sources.is_certified && serves_routes))
+      std::swap(sources.borrowed, sources.ipv4);
+    return;
+  }
+  const bool is_wanted = sources.is_certified && has_translated_;
   if (is_wanted && is_frr_running()) has_seen_frr_ = true;
   const bool is_unserved = is_wanted && has_seen_frr_;
   if (is_wanted && !is_unserved) std::swap(sources.borrowed, sources.ipv4);
@@ -220,7 +228,9 @@ MeshSources OwnRoutes::mend_addresses() {
   std::vector<AssignedAddress> current, former;
   for (const AssignedAddress& one : read_addresses()) (is_current(one) ? current : former).push_back(one);
   MeshSources sources = sources_into_mesh(current, device_, terms_.certified, others_);
-  serve_translation(sources);
+  borrow_if_needed(sources, std::ranges::any_of(current, [&](const AssignedAddress& one) {
+                     return one.device == device_ && one.address == sources.ipv4;
+                   }));
   lend_address(current, device_, sources.borrowed);
   for (const AssignedAddress& one : former)
     remove_address(device_, one.address, one.address, "take an address from " + device_name(device_));

@@ -44,7 +44,9 @@ class OwnRoutes {
   void on_news();
   void on_device_back() { is_device_back_ = true; }
   LastResorts& last_resorts() { return last_resorts_; }
-  void on_frr_seen();
+  void on_frr_seen() { note(has_seen_frr_); }
+  void on_route_without_source() { note(has_route_without_source_); }
+  void on_all_read() { note(has_read_all_); }
   bool awaits_all() const { return awaits_all_; }
   // Whether a route has gone since the last call. Other programs' routes may have gone with it, as silently.
   bool take_loss() { return has_lost_.exchange(false); }
@@ -69,12 +71,13 @@ class OwnRoutes {
   std::string put_discards_under(const Prefixes& prefixes);
   std::vector<PlainRoute> read_own_routes() const;
   MeshSources mend_addresses();
-  void serve_translation(MeshSources& sources);
+  void borrow_if_needed(MeshSources& sources, bool has_borrowed);
+  void note(std::atomic<bool>& fact);
 
   unsigned device_;
   Alarm alarm_;
   LastResorts last_resorts_;
-  std::mutex mutex_;  // for these eight, and held through a look
+  std::mutex mutex_;  // for these nine, and held through a look
   Terms terms_;
   Prefixes others_;
   DiscardRoutes discards_;
@@ -83,7 +86,10 @@ class OwnRoutes {
   bool is_first_look_ = true;
   std::string last_refusal_;
   bool is_translation_unserved_ = false;
+  bool has_translated_ = false;
   std::atomic<bool> has_seen_frr_ = false;
+  std::atomic<bool> has_route_without_source_ = false;
+  std::atomic<bool> has_read_all_ = false;
   std::atomic<bool> awaits_all_ = true;
   std::atomic<bool> has_lost_ = false;
   std::atomic<bool> is_device_back_ = false;

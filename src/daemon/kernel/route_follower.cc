@@ -39,11 +39,12 @@ bool may_lead_into_mesh(const KernelChange& change) {
 }  // namespace
 
 RouteFollower::RouteFollower(asio::io_context& loop, KernelRoutes& routes, unsigned device, OwnRoutes& own,
-                             NextHopLog& log, WorkerLock& worker)
+                             NextHopLog& log, Uplinks& uplinks, WorkerLock& worker)
     : loop_(loop),
       routes_(routes),
       own_(own),
       log_(log),
+      uplinks_(uplinks),
       worker_(worker),
       device_(device),
       notifications_(open_socket(SOCK_NONBLOCK)),
@@ -69,7 +70,7 @@ void RouteFollower::follow() {
   for (Instant next_resync{}; !stop_.stop_requested();) {
     is_reading_ = true;
     is_in_doubt_ |= routes_.take_doubt();
-    is_in_doubt_ |= own_.take_loss();
+    is_in_doubt_ |= own_.take_loss() || uplinks_.wants_reading();
     // Its life may have been renewed without a word, so the kernel is asked. That also tells of the next to expire.
     if (read_clock() - kNap >= next_expiry_) std::tie(is_in_doubt_, next_expiry_) = std::pair(true, Instant::max());
     if (is_in_doubt_ && read_clock() >= next_resync) {
@@ -97,6 +98,7 @@ void RouteFollower::resync() {
   is_in_doubt_ = false;
   ++resyncs_;
   add(Resync{});
+  uplinks_.begin_reading();
   const Socket socket = open_socket(0);  // one for all, as the first read of a new one always has the same size
   dump(*socket, RTM_GETNEXTHOP, AF_UNSPEC);
   const bool has_all_objects = !is_in_doubt_;
@@ -104,6 +106,8 @@ void RouteFollower::resync() {
   gaps->add(read_routes(*socket, AF_INET));
   if (stop_.stop_requested()) return;
   add(Listed{gaps, has_all_objects});
+  uplinks_.end_reading();
+  own_.on_all_read();
   for (size_t shard = 0; shard < KernelRoutes::kShards; ++shard) {
     add(Sweep{shard});
     hand_over();
@@ -183,7 +187,12 @@ void RouteFollower::on_message(const nlmsghdr& message) {
   auto change = read_change(message, device_);
   if (!change) return;
   if (is_of_frr(message)) own_.on_frr_seen();
-  if (auto* route = std::get_if<RouteChange>(&*change)) route->is_last_resort = LastResorts::is_one(message, *route);
+  if (auto* route = std::get_if<RouteChange>(&*change)) {
+    route->is_last_resort = LastResorts::is_one(message, *route);
+    uplinks_.see(message, *route);
+    if (may_lead_into_mesh(*change) && !OwnRoutes::is_own(route->metric) && takes_address_of(device_, message))
+      own_.on_route_without_source();
+  }
   if (const auto life = life_left(message); life && may_lead_into_mesh(*change)) {
     if (*life < 0s) return;
     next_expiry_ = std::min(next_expiry_, read_clock() + *life);

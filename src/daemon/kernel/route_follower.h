@@ -7,6 +7,7 @@
 #include <future>
 #include <thread>
 
+#include "daemon/firewall/uplinks.h"
 #include "daemon/kernel/kernel_routes.h"
 #include "daemon/kernel/next_hop_log.h"
 #include "daemon/kernel/own_routes.h"
@@ -21,7 +22,7 @@ class RouteFollower {
   // `routes` is changed only on the thread that runs `loop`, with the worker held. The loop must have stopped before
   // this is destroyed.
   RouteFollower(asio::io_context& loop, KernelRoutes& routes, unsigned device, OwnRoutes& own, NextHopLog& log,
-                WorkerLock& worker);
+                Uplinks& uplinks, WorkerLock& worker);
 
   // Whether the kernel may have made a change that `routes` still lacks. For the loop; it takes a system call.
   bool is_behind() const;
@@ -44,6 +45,7 @@ class RouteFollower {
   KernelRoutes& routes_;
   OwnRoutes& own_;
   NextHopLog& log_;
+  Uplinks& uplinks_;
   WorkerLock& worker_;
   unsigned device_;
   Socket notifications_;

@@ -272,6 +272,14 @@ std::optional<uint32_t> table_in(const nlmsghdr& message) {
   return Attributes(message, sizeof(rtmsg)).number(RTA_TABLE);
 }
 
+bool takes_address_of(unsigned device, const nlmsghdr& message) {
+  const auto route = header_of<rtmsg>(message);
+  if (route.rtm_family != AF_INET || discards(message) || !Attributes(message, sizeof route)[RTA_PREFSRC].empty())
+    return false;
+  const Ways ways = ways_in(message);
+  return ways.devices.empty() || ways.devices.contains(device);
+}
+
 bool is_of_bird(const nlmsghdr& message) { return header_of<rtmsg>(message).rtm_protocol == RTPROT_BIRD; }
 
 bool is_of_frr(const nlmsghdr& message) {

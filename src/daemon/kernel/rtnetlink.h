@@ -42,6 +42,7 @@ inline constexpr uint32_t kAnyTable = 0;
 
 // Of a route.
 std::optional<uint32_t> table_in(const nlmsghdr& message);
+bool takes_address_of(unsigned device, const nlmsghdr& message);  // it may lead there, in IPv4, and names no source
 bool is_of_bird(const nlmsghdr& message);
 bool discards(const nlmsghdr& message);  // as a black hole does
 

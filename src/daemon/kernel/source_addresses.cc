@@ -1,7 +1,10 @@
 #include "daemon/kernel/source_addresses.h"
 
+#include <unistd.h>
+
 #include <algorithm>
 #include <fstream>
+#include <iterator>
 
 #include "daemon/kernel/interfaces.h"
 #include "daemon/kernel/netlink.h"
@@ -20,9 +23,6 @@ wire::PrefixTable<int> lengths_of(std::span<const wire::Prefix> prefixes) {
   for (const wire::Prefix& prefix : prefixes) lengths.insert(prefix, prefix.length);
   return lengths;
 }
-
-// Of the devices that have an address, FRR takes the first by name.
-bool may_be_borrowed(const AssignedAddress& one, unsigned tun) { return device_name(one.device) <= device_name(tun); }
 
 }  // namespace
 
@@ -52,7 +52,8 @@ MeshSources sources_into_mesh(std::span<const AssignedAddress> addresses, unsign
   MeshSources sources;
   if (!ipv4.empty()) {
     const AssignedAddress best = std::ranges::min(ipv4, {}, rank);
-    (may_be_borrowed(best, tun) ? sources.borrowed : sources.ipv4) = best.address;
+    (best.device == tun || best.device == kLoopbackDevice ? sources.borrowed : sources.ipv4) = best.address;
+    sources.would_mislead_frr = device_name(best.device) > device_name(tun);  // which takes the first by name
     sources.is_certified = fitness(best) != Fitness::kUnfit;
   }
   if (!ipv6.empty()) {  // the kernel takes the device's own, or else any
@@ -86,6 +87,13 @@ bool is_frr_running() {
     if (line.find("/zserv") != std::string::npos) return true;
   }
   return false;
+}
+
+// Only root may read the list of its tables.
+bool has_legacy_nat() {
+  std::ifstream tables("/proc/self/net/ip_tables_names");
+  if (!tables) return ::access("/sys/module/iptable_nat", F_OK) == 0;
+  return std::find(std::istream_iterator<std::string>(tables), {}, "nat") != std::istream_iterator<std::string>();
 }
 
 bool is_lent(const wire::Prefix& subnet) {

@@ -1,10 +1,10 @@
 // Answers find their way back only to an address that is certified to this router, and surely only if no other router
 // has it too. Left to itself the kernel may take a wire's, or an anycast one.
 //
-// In IPv4 it asks the TUN device for an address whenever it needs one: to send, to masquerade and to redirect. So the
-// device borrows the host's best. But FRR takes each address to be on one device, and gives that device's IPv6 next
-// hops to the peers of that address. So no IPv6 address is borrowed, nor any that FRR would then seek on the TUN
-// device. The routes into the mesh name those as their source instead. But see OwnRoutes::serve_translation.
+// So the routes into the mesh name a source. But in IPv4 the kernel asks the TUN device for an address to masquerade,
+// to redirect, and to send by a route that names none. To borrow one from lo does no harm. To borrow another device's
+// does: a program that names its LAN by that address, as for multicast, then gets the TUN device. So may FRR, which
+// then gives the LAN's peers the wrong IPv6 next hop. See OwnRoutes::borrow_if_needed.
 #pragma once
 
 #include "daemon/kernel/rtnetlink.h"
@@ -16,7 +16,8 @@ struct MeshSources {
   // For the routes. Empty if the kernel needs no help.
   std::optional<wire::Address> ipv4;
   std::optional<wire::Address> ipv6;
-  bool is_certified = false;  // the IPv4 one
+  bool is_certified = false;  // these two are of the IPv4 one
+  bool would_mislead_frr = false;
 };
 
 // `addresses` are in the kernel's order. `own` are certified to this router, and `others` to any other. An address that
@@ -29,6 +30,8 @@ MeshSources sources_into_mesh(std::span<const AssignedAddress> addresses, unsign
 void lend_address(std::span<const AssignedAddress> addresses, unsigned tun, std::optional<wire::Address> borrowed);
 // In this network namespace, by the socket of its zebra.
 bool is_frr_running();
+// Whether iptables-legacy may translate. Its rules are not read.
+bool has_legacy_nat();
 // Whether an address with that subnet is one of those two.
 bool is_lent(const wire::Prefix& subnet);
 

@@ -37,7 +37,6 @@ Descriptor open_device(const std::string& name) {
   request = request_for(name);
   request.ifr_flags = IFF_TUN | IFF_NO_PI | IFF_VNET_HDR;
   checked(::ioctl(device.get(), TUNSETIFF, &request), "make the device " + name + " (this needs CAP_NET_ADMIN)");
-  store_descriptor(device);
   return device;
 }
 
