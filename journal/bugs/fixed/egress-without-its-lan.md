@@ -19,7 +19,7 @@ The prefixes are kept in the state folder, for a start while the LAN is down.
 | Policy rules with `suppress_prefixlength 0` | Exact, but beside such a rule `fib` refuses sound IPv6 packets |
 | A setting | The default would stay unsafe |
 
-**Test.** [test_uplinks.py](../../../tests/e2e/test_uplinks.py). With 0.4.0 the rule never comes, and all four packets leak.
+**Test.** [test_uplinks.py](../../../tests/e2e/test_uplinks.py). Four of its five tests fail with 0.4.0, which has no such rule. The fifth holds the default route open where it is the only way.
 
 **Cost.** A host with a LAN in a prefix, and more of that prefix behind a default route by an uncertified device, needs a route for those customers. The changelog says so.
 
