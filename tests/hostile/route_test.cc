@@ -87,6 +87,20 @@ TEST(AConvictedRouter, IsRefusedLaterFarFromTheIngressWhereFIsHigh) {
   }
 }
 
+TEST(AConvictedRouter, GainsNoTimeByMakingUpALongRoute) {
+  Arena arena = kQuiet;
+  arena.f = 8;
+  RogueRun run("m3", arena);
+  run.act(confess);
+  run.wait(1300ms);  // the far end of the mesh is seven links from m4 at most, and this route has twelve before it
+  run.act([](Scene& scene) {
+    const Route winding = route({"s5", "s4", "s3", "s2", "s1", "s0", "m0", "n0", "n1", "m2", "n2", "m3", "m4", "m5"});
+    scene.router.send_frame(id("m4"), seal_packet(scene, winding));
+  });
+  run.wait(50ms);
+  EXPECT_EQ(run.drops("m4", "barred"), 1);
+}
+
 TEST(AConvictedRouter, CannotFillLinksWithReportsInAnothersName) {
   RogueRun run("m3", kQuiet);
   run.act(confess);

@@ -11,25 +11,45 @@ Duration wait_at(size_t position, size_t routers) {
   return limits::kBarringGrace + step * static_cast<int64_t>(position);
 }
 
-// What a conviction takes beyond other news to cross so many links, if it is too large to be sent unasked.
-Duration offering_time(const count::Context& context, size_t links) {
-  constexpr Duration kForEachLink = 120ms;  // an offer, a request and the finding, each with a batch at both ends
-  const bool is_offered = verdict::is_large_finding(size_t{context.self.certificate.max_compromised} + 1);
-  return is_offered ? std::min(kForEachLink * static_cast<int64_t>(links), limits::kLongestBarring / 2) : 0s;
-}
-
-// The news must reach a far ingress, which takes twice as long as its last packets do to come back. But no router
-// waits longer than the next.
-Duration wait_at_the_blame(const count::Context& context, std::span<const RouterId> route, size_t position) {
-  const Duration extra = routing::extra_time(context.table.map, route.first(position + 1));
-  return std::min(limits::kBarringGrace + 3 * extra + offering_time(context, position),
-                  wait_at(position, route.size()));
-}
-
 }  // namespace
 
 RouteFilter::RouteFilter(count::Context& context)
     : context_(context), hash_(crypto::derive(context.secret, "routes")) {}
+
+// The most links that news must cross to reach a router, if convicts pass none on.
+size_t RouteFilter::depth_of_mesh() const {
+  const routing::Map& map = context_.table.map;
+  if (depth_as_of_ == map.revision()) return depth_;
+  std::vector<size_t> links(map.size(), SIZE_MAX);
+  std::vector<RouterId> reached{context_.self.id()};
+  links.at(number(reached[0])) = 0;
+  for (size_t next = 0; next < reached.size(); ++next) {
+    const RouterId router = reached[next];
+    if (next > 0 && context_.table.verdicts.is_convicted(router)) continue;
+    for (const routing::Edge& edge : map.node(router).edges) {
+      if (!edge.up || links[number(edge.to)] != SIZE_MAX) continue;
+      links[number(edge.to)] = links[number(router)] + 1;
+      reached.push_back(edge.to);
+    }
+  }
+  depth_as_of_ = map.revision();
+  return depth_ = links[number(reached.back())];
+}
+
+// What a conviction takes beyond other news to cross so many links, if it is too large to be sent unasked. It takes the
+// shortest way, however long a route a convict makes up.
+Duration RouteFilter::offering_time(size_t links) const {
+  constexpr Duration kForEachLink = 120ms;  // an offer, a request and the finding, each with a batch at both ends
+  if (!verdict::is_large_finding(size_t{context_.self.certificate.max_compromised} + 1)) return 0s;
+  return std::min(kForEachLink * static_cast<int64_t>(std::min(links, depth_of_mesh())), limits::kLongestBarring / 2);
+}
+
+// The news must reach a far ingress, which takes twice as long as its last packets do to come back. But no router
+// waits longer than the next.
+Duration RouteFilter::wait_at_the_blame(std::span<const RouterId> route, size_t position) const {
+  const Duration extra = routing::extra_time(context_.table.map, route.first(position + 1));
+  return std::min(limits::kBarringGrace + 3 * extra + offering_time(position), wait_at(position, route.size()));
+}
 
 RouteFilter::Ruling RouteFilter::judge(const Route& route, size_t position, ClearedRoutes::AsOf& cleared) {
   const auto refusal = context_.refusal_of(route);
@@ -44,8 +64,8 @@ bool RouteFilter::refuses_report(const wire::RouteView& view, ClearedRoutes::AsO
   const Ruling ruling = check(view, 0, cleared);
   if (!ruling.is_enforced || ruling.objection != Drop::kBarred) return ruling.is_enforced;
   const Route route = view.copy();
-  const Duration wait = limits::kBarringGrace + 4 * routing::extra_time(context_.table.map, route) +
-                        offering_time(context_, route.size());
+  const Duration wait =
+      limits::kBarringGrace + 4 * routing::extra_time(context_.table.map, route) + offering_time(route.size());
   return was_barred(route, wait) == Barred::kThroughout;
 }
 
@@ -58,8 +78,7 @@ RouteFilter::Ruling RouteFilter::rule_on(const Route& route, size_t position, st
   // All the segments that would miss the packet hold the link by which it came. If that is blamed, they are not sound.
   const bool is_at_the_blame = position > 0 && context_.table.verdicts.worst_in(std::span(route).subspan(
                                                    position - 1, 2)) >= verdict::Verdict::kAccused;
-  const Duration wait =
-      is_at_the_blame ? wait_at_the_blame(context_, route, position) : wait_at(position, route.size());
+  const Duration wait = is_at_the_blame ? wait_at_the_blame(route, position) : wait_at(position, route.size());
   const bool is_enforced = !observes() && was_barred(route, wait) == Barred::kThroughout;
   // The router before this one gives no credit until it too has heard that a link was taken out.
   if (refusal == Drop::kBadRoute) {

@@ -32,7 +32,10 @@ class RouteFilter {
 
   // For each router, link or segment that is newly blamed.
   void on_blamed(const Route& routers) { cleared_.forget(routers); }
-  void on_blame_changed() { has_blame_changed_ = true; }
+  void on_blame_changed() {
+    has_blame_changed_ = true;
+    depth_as_of_.reset();
+  }
   void set_observe_only(bool observe_only);
   void poll();
 
@@ -41,6 +44,9 @@ class RouteFilter {
 
   Ruling judge(const Route& route, size_t position, ClearedRoutes::AsOf& cleared);
   Ruling rule_on(const Route& route, size_t position, std::optional<Drop> refusal) const;
+  size_t depth_of_mesh() const;
+  Duration offering_time(size_t links) const;
+  Duration wait_at_the_blame(std::span<const RouterId> route, size_t position) const;
   bool observes() const { return observes_until_ > context_.known_to_all(); }
   Barred was_barred(const Route& route, Duration lately) const {
     return blocked_routes_.since(context_.clock.now() - lately, route);
@@ -54,6 +60,8 @@ class RouteFilter {
   Instant barred_at_ = Instant::never();  // when those last changed
   bool has_blame_changed_ = false;        // since then
   Instant observes_until_ = Instant::never();
+  mutable std::optional<uint64_t> depth_as_of_;  // the map's revision
+  mutable size_t depth_ = 0;
 };
 
 }  // namespace tallymesh::forward
