@@ -36,6 +36,7 @@ class ARoster : public testing::Test {
     const auto listed = roster.find(own.id, own.serial, key.value_or(config_of(name).router.operator_key));
     return listed && listed->envelope.SerializeAsString() == own.envelope.SerializeAsString();
   }
+  std::filesystem::path folder() const { return folder_.path(); }
 
  private:
   TempFolder folder_;
@@ -54,6 +55,16 @@ TEST_F(ARoster, FollowsTheMeshFileWithoutMakingOtherRoutersNeedNewFiles) {
   EXPECT_TRUE(lists(*old, "r50"));
   EXPECT_FALSE(lists(*old, "r0"));
   EXPECT_FALSE(lists(*old, "r100"));
+}
+
+TEST_F(ARoster, IsNotSignedAgainByARunThatChangesNothing) {
+  make_mesh(100);
+  replace_key(folder(), "r5");
+  const std::string before = read_file(folder() / "routers/r7/mesh.roster");
+  make_mesh(100);
+  EXPECT_TRUE(read_file(folder() / "routers/r7/mesh.roster") == before);
+  make_mesh(101);
+  EXPECT_TRUE(lists(*roster_of("r7"), "r5"));
 }
 
 TEST_F(ARoster, OfARetiredKeyIsNoFaultAndListsNothingUnlessItIsKept) {
