@@ -125,8 +125,10 @@ incident::Confirmation reach_of(const pb::Signed& pardon, const incident::Mesh& 
                                 const incident::Accounts& accounts) {
   const verdict::Record record = record_of(pardon).value();
   const verdict::Record::Party& subject = record.parties[0];
-  const std::string item = subject.generation == 0 ? wire::record_item(record.key)
-                                                   : wire::dead_key_item(number(subject.id), subject.generation - 1);
+  const pb::Pardon terms = wire::peek<pb::Pardon>(pardon).value();
+  const bool only_kills_keys = subject.generation > 0 && terms.upheld().empty() && terms.lifted().empty();
+  const std::string item =
+      only_kills_keys ? wire::dead_key_item(terms.router(), terms.generation() - 1) : wire::record_item(record.key);
   return confirm({.item = item, .about = subject.generation == 0 ? "" : subject.name}, mesh, accounts);
 }
 

@@ -63,6 +63,8 @@ Replacement sign_pardon(KeyFolder& folder, const pb::Certificate& next, const Ru
     const pb::Certificate convict = find_shown(folder, name);
     lifted[convict.id()] = convict.generation();
   }
+  // Routers take two pardons of the same keys for one, unless they name convictions. And the first may be a thief's.
+  if (upheld.empty() && lifted.empty() && !folder.key().disowned().empty()) lifted[next.id()] = next.generation() - 1;
   const crypto::SecretKey& signer = folder.signer();  // first, as a passphrase takes time
   const std::string last_key = folder.issued().contains(next.name()) ? folder.issued_to(next.name()).key() : "";
   const pb::Signed pardon = issue_pardon(next, time_for_pardon(folder.path()), signer, upheld, lifted, last_key, terms);

@@ -11,7 +11,7 @@ namespace tallymesh::incident {
 namespace {
 
 // A correct router may hold some that are disowned, or later than operator.pub. Checking a liar's takes time.
-constexpr size_t kMostDoubtfulCertificates = 1024;
+constexpr size_t kMostDoubtful = 1024;
 
 const wire::Certificate* certificate_in(const Certificates& all, uint32_t id) {
   const auto found = all.find(id);
@@ -81,11 +81,11 @@ Certificates certificates_shown_by(const Contact& router, const std::optional<wi
     auto one = wire::Certificate::read(signed_in(hex));
     if (one && (!key || one->is_signed_by(*key))) {
       keep_latest(std::move(*one), all);
-    } else if (++doubtful > kMostDoubtfulCertificates) {
+    } else if (++doubtful > kMostDoubtful) {
       break;
     }
   }
-  if (all.empty() || doubtful > kMostDoubtfulCertificates)
+  if (all.empty() || doubtful > kMostDoubtful)
     throw ControlError("operator.pub does not bear out the certificates that it shows");
   return all;
 }
@@ -93,11 +93,15 @@ Certificates certificates_shown_by(const Contact& router, const std::optional<wi
 verdict::Records pardons_shown_by(const Contact& router, const std::optional<wire::OperatorKey>& key) {
   const Json reply = router.client.credentials();
   verdict::Records pardons;
+  size_t doubtful = 0;
   for (const Json& hex : reply.at("pardons")) {
     pb::Record message;
     *message.mutable_pardon() = signed_in(hex);
     const auto pardon = verdict::Record::read(message);
-    if (!pardon || (key && !wire::open<pb::Pardon>(message.pardon(), *key))) break;
+    if (!pardon || (key && !wire::open<pb::Pardon>(message.pardon(), *key))) {
+      if (++doubtful > kMostDoubtful) break;
+      continue;
+    }
     pardons.try_emplace(message.pardon().body(), *pardon);  // two that kill the same keys may share a record's key
   }
   return pardons;

@@ -68,6 +68,7 @@ class Orders {
   // Those that would count, but that operator.pub neither lists nor disowns.
   std::vector<const Order*> left_out() const;
   void open(RouterId neighbor);
+  bool owes(RouterId neighbor) const { return owed_.contains(neighbor); }
   Rejection on_message(RouterId from, const pb::Signed& envelope, std::optional<Shift> moved);
   void on_step(link::Step step);
   // Sends what is owed, and follows a step of the clock.

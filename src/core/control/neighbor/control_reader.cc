@@ -110,7 +110,8 @@ double ControlReader::read(link::Neighbor& neighbor, Bytes bytes) {
   const double handling =
       kWorkPerMessage + (message.has_record() ? kWorkPerRecord + kRecordByteWeight * parsing : parsing);
   neighbor.work().spend(handling + (handled.asker_pays ? 0 : signatures));
-  const bool is_its_fault = is_a_fault(handled.rejection, may_be_true) && is_its_own_doing(message.kind_case());
+  const bool is_its_fault =
+      is_a_fault(handled.rejection, may_be_true || handled.is_of_another_key) && is_its_own_doing(message.kind_case());
   if (is_its_fault || is_advertisement_of(neighbor.neighbor(), message)) on_waste(neighbor);
   return handling + signatures;
 }

@@ -12,6 +12,7 @@ class ControlReader {
   struct Handled {
     Rejection rejection{};    // of a message that came along a route it says nothing: that may be another's fault
     bool asker_pays = false;  // it was part of a trace that its asker has paid for
+    bool is_of_another_key = false;  // refused for the operator's signature, and the two have different operator.pub
   };
   using Dispatch = std::function<Handled(RouterId from, pb::Control&)>;
 

@@ -140,7 +140,9 @@ void KeyRotation::tell_of_old_terms() {
   if (std::exchange(certificates_seen_, topology_.certificates_seen()) == topology_.certificates_seen()) return;
   for (size_t id = 0; id < topology_.size(); ++id) {
     const routing::Node& node = topology_.node(wire::router_id(id));
-    if (!with_later_terms(node) || !told_of_.emplace(id, node.certificate->generation).second) continue;
+    if (!with_later_terms(node) || self_.operator_key.disowned().contains(wire::signature_id(node.former->envelope)))
+      continue;
+    if (!told_of_.emplace(id, node.certificate->generation).second) continue;
     event_writer_.note("alarm", fmt::format("the new key of {} was certified from a backup, and may have old links and "
                                             "prefixes: run `tally keygen` with the latest mesh file",
                                             node.certificate->name));

@@ -402,7 +402,7 @@ void LedgerSync::serve(link::Neighbor& link, Peer& peer) {
     }
     if (unannounced_.erase(owed.key())) on_announced_(record->second.id());
   }
-  if (!peer.is_owed_records() && !peer.owes_spent && peer.owes_end_mark) {
+  if (!peer.is_owed_records() && !peer.owes_spent && peer.owes_end_mark && !owes_more_(link.neighbor())) {
     pb::Control message;
     message.set_ledger_sent(standing_);
     peer.owes_end_mark = !links_.send(link.neighbor(), message);

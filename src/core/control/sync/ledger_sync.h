@@ -20,6 +20,8 @@ class LedgerSync {
   // For a record that is sent whole: another form of it, if a neighbour might not believe the stored one.
   using Renew = std::function<std::optional<pb::Record>(const Record&)>;
   void set_renew(Renew renew) { renew_ = std::move(renew); }
+  // Whether something else must reach that neighbour before the end mark, after which it may run.
+  void set_owes_more(std::function<bool(RouterId)> owes_more) { owes_more_ = std::move(owes_more); }
   // Starts afresh with this neighbour, and adds our records to the inventory for it.
   void open(RouterId neighbor, pb::Inventory& inventory);
   // False if the session has had one: each costs us all that we know.
@@ -157,6 +159,7 @@ class LedgerSync {
   Counters& counters_;
   OnAnnounced on_announced_;
   Renew renew_;
+  std::function<bool(RouterId)> owes_more_ = [](RouterId) { return false; };
   std::set<std::string> unannounced_;  // keys
   std::map<RouterId, Peer> peers_;
   std::optional<FirstFetch> first_fetch_;     // once in a boot
