@@ -140,7 +140,8 @@ def nothing_costs_a_right_answer(r: Record) -> Cases:
 
 @further
 def confirmed_orders_last(r: Record) -> Cases:
-    confirmed = [request for request in r.requests("order") if request["status"] == 0]
+    """Also one that only its own router has stored, behind a cut."""
+    confirmed = [each for each in r.requests("order") if each["status"] == 0 or "too few are known" in each["err"]]
     for request in r.requests("orders"):
         held = [sorted(row["routers"]) for row in answer(request, "orders") or []]
         for order in confirmed:
