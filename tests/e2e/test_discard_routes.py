@@ -372,6 +372,17 @@ def test_nor_does_one_that_has_come_since_the_start_and_its_discard_route_goes_w
     eventually(lambda: "metric 2048" not in a.host.run("ip route") and "tally0" in way(a, "10.2.0.7"), "it to go")
 
 
+def test_nor_does_one_that_comes_after_a_stop(edge: Edge) -> None:
+    edge.start()
+    edge.a.process.terminate()
+    edge.a.process.wait()
+    edge.a.host.run("ip route add 10.0.0.0/8 via 198.19.0.2 metric 9999")
+    without = edge.in_the_clear()
+    assert edge.boot() == "" and edge.in_the_clear() == set()
+    with known_bug("backup-after-a-stop"):
+        assert without == set()
+
+
 @SPEAKERS
 @pytest.mark.parametrize("is_guarded", [False, True])
 def test_a_null_route_keeps_bgps_next_hops_from_a_shorter_route(

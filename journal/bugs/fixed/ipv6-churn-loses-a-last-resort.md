@@ -24,3 +24,11 @@ The same mistake stood in five more places:
 [last_resorts_test.cc](../../../tests/daemon/last_resorts_test.cc) checks the gaps against every pair of 63 prefixes. It replaces two tests of the deleted list. The tester's case: 0 packets in 8 rounds.
 
 **Cost.** A gap is widened to a prefix, so a route that went in silence may stay for one more reading. A new last resort is noticed only once the loop has applied it.
+In 3.5 s after a start, three times each by turns with 0.4.0, on busy cores:
+
+| routes | CPU, 0.4.0 | CPU, now | memory, 0.4.0 | memory, now |
+|---|---|---|---|---|
+| a few | 0.07 to 0.09 s | 0.07 to 0.10 s | 45 MB | 46 MB |
+| 600,000 | 2.1 to 3.7 s | 1.6 to 1.9 s | 129 to 135 MB | 130 to 132 MB |
+
+**A lead, by reading.** A start lists the last run's discard routes once. If that dump skips one, and the file of learned routes is lost too, that route goes before the router has learned its prefix again.
