@@ -100,10 +100,19 @@ TEST_F(AConvictionThatEnds, IsNotToldWithoutAPardonOfTheConvict) {
   EXPECT_FALSE(told_by('d'));
 }
 
-TEST_F(AConvictionThatEnds, IsNotToldOnTheWordOfADeadKey) {
+TEST_F(AConvictionThatEnds, IsNotToldOnTheWordOfADeadKeyAndFNeighbors) {
   for (const char router : {'z', 'u'}) pardon(router, verdict::kNow + 6);
   tell_a_new_disk(as_history(verdict::kNow + 5, verdict::kNow + 6));
   EXPECT_FALSE(told_by('d'));
+}
+
+TEST_F(AConvictionThatEnds, IsToldAfterAWitnessIsRekeyedIfMoreThanFNeighborsHoldIt) {
+  for (const char router : {'z', 'u'}) pardon(router, verdict::kNow + 6);
+  yard.run(30s);
+  yard.wipe("a");
+  yard.start("a");
+  yard.run(10s);
+  EXPECT_TRUE(told_by('a'));
 }
 
 TEST_F(AConvictionThatEnds, IsNotToldWithAnEndThatIsNoTime) {

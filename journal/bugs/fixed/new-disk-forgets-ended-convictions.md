@@ -7,19 +7,21 @@ Another tester grew a mesh from 4 routers to 70 after a pardon, and the few that
 
 **Cause.** The ledger neither sends nor takes blame that a pardon has voided, since dead keys could make any amount of it. But the dates had no other source.
 
-**Fix.** `EndedBlame` passes it on beside the ledger, with its evidence and its two dates. A router that holds a pardon asks one neighbour every 2 s, with a digest of what it has, and one that has something else sends all of its own. Nothing obeys or seals it.
+**Fix.** `EndedBlame` passes it on beside the ledger, with its evidence and its two dates. A router that holds a pardon asks one neighbour a second, with a digest of what it has, and one that has something else sends all of its own. Nothing obeys or seals it.
 
 | a router takes it only if | or else |
 |---|---|
 | its evidence verifies | a liar could say that any router was once convicted |
 | a key that it blames is dead | it could keep standing blame out of the ledger |
-| no other key in its evidence is dead | dead witnesses could make up a past for any router whose key was replaced |
+| no other key in its evidence is dead, or more than `f` neighbours send it | dead witnesses could make up a past for any router whose key was replaced |
 | it holds nothing that says the same, and, for an accusation, under 1,024 in all | one dead key could fill the disk |
 
 **Weighed.** To store such blame in the ledger: a forged finding would then count as a lapsed conviction, and steer traffic. A numbered feature: none is needed, as 0.4.0 passes over a request for a key that it lacks, and is sent nothing unasked.
 
-**What it does not do.** The dates are the first sender's word. A conviction that only lapsed, or one of whose witnesses has had its key replaced since, is not passed on, for the reason in the table: see [dead-keys-convict](../open/dead-keys-convict.md). Nor is evidence of over 512 kB, or with a certificate that a rotation has left out.
+**What it does not do.** The dates are the first sender's word. A conviction that only lapsed is not passed on. Nor does one with a dead witness reach a router with `f` neighbours or fewer, which gets the same bytes from liars: see [dead-keys-convict](../open/dead-keys-convict.md). Nor is evidence of over 512 kB, or with a certificate that a rotation has left out.
 
-**Test.** `APardonedConviction.KeepsItsDatesAndEvidenceThoughEveryRouterGetsANewDiskInTurn` fails without the fix. `AConvictionThatEnds.IsNotTold*` have the liars.
+At first a dead witness always kept it out, so that replacing every router's key would have ended all history.
+
+**Test.** `APardonedConviction.KeepsItsDatesAndEvidenceThoughEveryRouterGetsANewDiskInTurn` fails without the fix. `AConvictionThatEnds.IsNotTold*` have the liars. The testers' script holds, also with every disk replaced. The mesh of 70 was not grown again.
 
 **Cost.** Nothing in a mesh without a pardon. Otherwise 25 bytes in each session and after each pardon. A new router gets 20 records a second, so its history of 640 pardons is whole some 30 s after its start, and `explain` there does not say that it is still coming.

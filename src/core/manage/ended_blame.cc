@@ -21,7 +21,7 @@ std::string what_it_says(const verdict::Record& blame) {
 // What has not passed the checks may be another mesh's, so it stays on the disk.
 void EndedBlame::load(const std::map<std::string, std::string>& stored) {
   for (auto at = stored.lower_bound(kEndedKeys); at != stored.end() && at->first.starts_with(kEndedKeys); ++at) {
-    if (pb::Control message; wire::parse(message, as_bytes(at->second))) take(message, /*is_stored=*/true);
+    if (pb::Control message; wire::parse(message, as_bytes(at->second))) take(message, std::nullopt);
   }
 }
 
@@ -30,34 +30,43 @@ bool EndedBlame::is_ended(const verdict::Record& blame) const {
   return blame.blames() && std::ranges::any_of(blame.parties, is_dead);
 }
 
-Rejection EndedBlame::on_record(const pb::Control& message) {
-  return counters_.reject(take(message, /*is_stored=*/false));
+// Whoever holds such keys could make up a past for any router whose key has been replaced.
+bool EndedBlame::has_dead_witness(const verdict::Record& blame) const {
+  const auto is_dead_witness = [&](const verdict::Record::Party& key) {
+    return std::ranges::count(blame.parties, key) == 0 && ledger_.excluded().is_dead_key(key.id, key.generation);
+  };
+  const auto has_one = [&](const verdict::Record& one) { return std::ranges::any_of(one.parties, is_dead_witness); };
+  return std::ranges::any_of(*blame.grounds, has_one);
+}
+
+Rejection EndedBlame::on_record(RouterId from, const pb::Control& message) {
+  return counters_.reject(take(message, from));
 }
 
 // No refusal is the sender's fault, as it may have a pardon or an operator.pub that has yet to come here.
-Rejection EndedBlame::take(const pb::Control& message, bool is_stored) {
+Rejection EndedBlame::take(const pb::Control& message, std::optional<RouterId> from) {
   auto blame = ledger_.read(message.record());
   const auto began = verdict::Date::read(message.began());
   const auto ended = verdict::Date::read(message.ended());
   if (!blame || !began || !ended || began->is_after(*ended) || !is_ended(*blame)) return Reject::kOutOfWindow;
   const std::string says = what_it_says(*blame);
-  if (!is_stored) review();
-  if (!is_stored && held_.contains(says)) return Reject::kRepeated;
+  if (from) review();
+  if (from && held_.contains(says)) return Reject::kRepeated;
   // There is one conviction for each key that the operator has replaced, but a rogue can make thousands of accusations.
-  if (blame->parties.size() > 1 && dates_.told().size() >= VerdictDates::kMostEndedBlame) return Reject::kOutOfWindow;
-  // Whoever holds the dead keys of witnesses could make up a past for any router whose key has been replaced.
-  const auto is_dead_witness = [&](const verdict::Record::Party& key) {
-    return std::ranges::count(blame->parties, key) == 0 && ledger_.excluded().is_dead_key(key.id, key.generation);
-  };
-  const auto has_one = [&](const verdict::Record& one) { return std::ranges::any_of(one.parties, is_dead_witness); };
-  if (!is_stored && std::ranges::any_of(*blame->grounds, has_one)) return Reject::kOutOfWindow;
+  if (blame->parties.size() > 1 && dates_.told().size() + senders_.size() >= VerdictDates::kMostEndedBlame)
+    return Reject::kOutOfWindow;
   if (!blame->is_true(self_.operator_key, blame->certified_f, [](RouterId) { return nullptr; }))
     return Reject::kOutOfWindow;
+  if (from && has_dead_witness(*blame)) {
+    senders_[says].insert(*from);
+    if (senders_[says].size() <= ledger_.f()) return std::nullopt;
+  }
   pb::Control kept;
   *kept.mutable_record() = blame->message;
   *kept.mutable_began() = began->moment();
   *kept.mutable_ended() = ended->moment();
-  if (!is_stored) ledger_.store_aside(kEndedKeys + says, kept.SerializeAsString());
+  if (from) ledger_.store_aside(kEndedKeys + says, kept.SerializeAsString());
+  senders_.erase(says);
   held_.emplace(says, blame->key);
   blame->taken = *began;
   dates_.on_told(std::move(*blame), *ended);

@@ -2,7 +2,8 @@
 // takes those, so a router that is new, has lost its disk or was away would tell of none.
 //
 // They are kept apart from the ledger, and nothing obeys or seals them. Each needs its evidence, and must be against a
-// key that a pardon has killed. Only the dates are the sender's word.
+// key that a pardon has killed. If a witness's key is dead too, more than f neighbours must send it. Only the dates are
+// one sender's word.
 #pragma once
 
 #include "control/neighbor/neighbors.h"
@@ -21,7 +22,7 @@ class EndedBlame {
   void open(RouterId neighbor) { peers_.erase(neighbor); }
   // False if it asks for a record of the ledger.
   bool on_request(RouterId from, const std::string& key);
-  Rejection on_record(const pb::Control& message);
+  Rejection on_record(RouterId from, const pb::Control& message);
   void poll();
 
  private:
@@ -32,7 +33,9 @@ class EndedBlame {
   };
 
   bool is_ended(const verdict::Record& blame) const;
-  Rejection take(const pb::Control& message, bool is_stored);
+  bool has_dead_witness(const verdict::Record& blame) const;
+  // From a neighbour, or else from the disk.
+  Rejection take(const pb::Control& message, std::optional<RouterId> from);
   void review();
   void ask_one();
   void send_next(RouterId neighbor, Peer& peer);
@@ -44,11 +47,12 @@ class EndedBlame {
   verdict::Ledger& ledger_;
   VerdictDates& dates_;
   std::map<RouterId, Peer> peers_;
-  std::map<std::string, std::string> held_;  // the keys of records, by what they say
-  std::string request_;                      // with a digest of that. Empty while there is no pardon
-  size_t reviewed_ = 0;                      // so many records
-  bool has_changed_ = false;                 // since the last turn to ask
-  Ticker asks_{2s};
+  std::map<std::string, std::string> held_;            // the keys of records, by what they say
+  std::map<std::string, std::set<RouterId>> senders_;  // likewise, of those that wait for more
+  std::string request_;                                // with a digest of that. Empty while there is no pardon
+  size_t reviewed_ = 0;                                // so many records
+  bool has_changed_ = false;                           // since the last turn to ask
+  Ticker asks_{1s};
   Ticker sends_{50ms};  // the receiver checks their signatures in the time that it has for all our messages
 };
 
