@@ -400,7 +400,8 @@ TEST_F(ACopy, TellsAnOlderDiskOfNoNewName) {
   std::filesystem::copy(folder / "backup", disk);
   customers.push_back(customer_at("bank", "10.1.8.0/24"));
   start();
-  EXPECT_EQ(sent(), 200);
+  count(1020);
+  EXPECT_EQ(sent(), 300);
   EXPECT_EQ(files->read("acme", 0, 1e9).named_from, 0);
 }
 

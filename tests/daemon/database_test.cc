@@ -27,10 +27,19 @@ void overwrite(const fs::path& file, size_t offset, size_t size) {
   write_file(file, read_file(file).replace(offset, size, size, 'x'));
 }
 
+// It is never synced, so a loss of power may take it. All else must do without.
+const fs::path& without_whole_copy(const fs::path& state) {
+  fs::remove(state / "store.db-whole");
+  return state;
+}
+
 class DatabaseTest : public testing::Test {
  protected:
-  void fill() { Database(folder.path()).write(many_entries()); }
-  Entries entries_after_restart() { return Database(folder.path()).entries(); }
+  void fill() {
+    Database(folder.path()).write(many_entries());
+    without_whole_copy(folder.path());
+  }
+  Entries entries_after_restart() { return Database(without_whole_copy(folder.path())).entries(); }
 
   TempFolder folder;
   fs::path file = folder / "store.db";
@@ -52,6 +61,55 @@ TEST_F(DatabaseTest, AWriteIsInTheFilesBeforeTheDatabaseIsClosed) {
   const TempFolder copy;
   fs::copy(folder.path(), copy.path());
   EXPECT_EQ(Database(copy.path()).entries(), (Entries{{"verdict", "x"}}));
+}
+
+// Between any two files, more is written and SQLite moves its log into its main file.
+TEST_F(DatabaseTest, ABackupHasAllThatWasConfirmedBeforeItHoweverItsFilesAreCopied) {
+  Database database(folder.path());
+  database.write(many_entries());
+  std::vector<std::string> order{"commits", "store.db", "store.db-wal", "store.db-whole"};
+  int writes = 0;
+  const auto write = [&](const std::string& key, bool tidies) {
+    database.write({{key, std::to_string(++writes) + std::string(1500, 'x')}}, tidies);
+  };
+  do {
+    for (const char* key : {"aside/order/1", "pardon/1.2"}) write(key, /*tidies=*/false);
+    const Entries confirmed(database.entries().begin(), database.entries().end());
+    const TempFolder backup;
+    for (const std::string& name : order) {
+      if (fs::exists(folder / name)) fs::copy(folder / name, backup.path());
+      write("finding/" + std::to_string(writes), /*tidies=*/false);
+      write("pulse", /*tidies=*/true);
+      write("key1000", /*tidies=*/false);
+    }
+    Entries restored = Database(backup.path()).entries();
+    for (const auto& [key, value] : confirmed) {
+      if (key == "pulse" || key == "key1000") continue;
+      ASSERT_TRUE(restored[key] == value) << key << " after " << testing::PrintToString(order);
+    }
+  } while (std::ranges::next_permutation(order).found);
+}
+
+TEST_F(DatabaseTest, IsNotSetBackByAWholeCopyThatALossOfPowerHasLeftBehind) {
+  Database database(folder.path());
+  database.write({{"a", "1"}});
+  const std::string behind = read_file(folder / "store.db-whole");
+  database.write({{"a", "2"}});
+  const size_t size = fs::file_size(folder / "store.db-wal");
+  database.write({{"b", "1"}});
+  const TempFolder after_crash;
+  fs::copy(folder.path(), after_crash.path());
+  write_file(after_crash / "store.db-whole", behind);
+  fs::resize_file(after_crash / "store.db-wal", size);
+  const Database started(after_crash.path());
+  EXPECT_EQ(started.damage(), "it has lost commits");
+  EXPECT_EQ(started.entries(), (Entries{{"a", "2"}}));
+}
+
+TEST_F(DatabaseTest, KeepsItsWholeCopySmall) {
+  Database database(folder.path());
+  for (int n = 0; n < 30; ++n) database.write({{"large", std::string(100'000, static_cast<char>(n))}});
+  EXPECT_LT(fs::file_size(folder / "store.db-whole"), 1'400'000);
 }
 
 TEST_F(DatabaseTest, NeedsNoTemporaryFileToWriteALargeEntryAgain) {
@@ -179,7 +237,8 @@ TEST_F(DatabaseTest, WritesEverythingAgainWhateverIsDoneToItsFilesWhileInUse) {
       database.write({{"third", "3"}});
       const TempFolder after_crash;
       fs::copy(state.path(), after_crash.path());
-      EXPECT_EQ(Database(after_crash.path()).entries(), database.entries()) << name << " was " << how;
+      EXPECT_EQ(Database(without_whole_copy(after_crash.path())).entries(), database.entries())
+          << name << " was " << how;
     }
   }
 }
@@ -190,7 +249,7 @@ std::pair<std::string, size_t> start_after_crash(const TempFolder& state,
   const TempFolder copy;
   fs::copy(state.path(), copy.path());
   spoil(copy / "store.db-wal");
-  const Database database(copy.path());
+  const Database database(without_whole_copy(copy.path()));
   return {database.damage(), database.entries().size()};
 }
 
@@ -263,7 +322,7 @@ TEST_F(DatabaseTest, KeepsBlameThatIsStillInItsLogWhateverBecomesOfThat) {
     const TempFolder after_crash;
     fs::copy(folder.path(), after_crash.path());
     fs::resize_file(after_crash / "store.db-wal", size);
-    EXPECT_TRUE(Database(after_crash.path()).entries() == database.entries()) << size;
+    EXPECT_TRUE(Database(without_whole_copy(after_crash.path())).entries() == database.entries()) << size;
   }
 }
 
@@ -327,7 +386,7 @@ TEST_F(DatabaseTest, KeepsBlameWhateverBecomesOfALogThatLaterWritesHaveNotTidied
     const TempFolder after_crash;
     fs::copy(folder.path(), after_crash.path());
     fs::resize_file(after_crash / "store.db-wal", size);
-    EXPECT_TRUE(Database(after_crash.path()).entries().contains("accusation/1.1/2.1")) << size;
+    EXPECT_TRUE(Database(without_whole_copy(after_crash.path())).entries().contains("accusation/1.1/2.1")) << size;
   }
   database.write({{"d", "1"}});
   EXPECT_EQ(fs::file_size(folder / "store.db-wal"), 0);
@@ -357,7 +416,7 @@ TEST_F(DatabaseTest, RaisesTheAlarmForLostCommitsOnce) {
   Database(folder.path()).write({{"b", "1"}});
   write_file(file, earlier);
   {
-    Database database(folder.path());
+    Database database(without_whole_copy(folder.path()));
     EXPECT_EQ(database.damage(), "it has lost commits");
     database.write({});
   }
@@ -396,7 +455,7 @@ TEST_F(DatabaseTest, AWriteFailsIfOnlyItsCheckpointDoesAndTheNextLosesNothing) {
   database.write(second);
   const TempFolder after_crash;
   fs::copy(folder.path(), after_crash.path());
-  EXPECT_TRUE(Database(after_crash.path()).entries() == database.entries());
+  EXPECT_TRUE(Database(without_whole_copy(after_crash.path())).entries() == database.entries());
 }
 
 }  // namespace

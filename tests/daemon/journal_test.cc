@@ -32,6 +32,7 @@ class AStoresJournal : public testing::Test {
   Found after_crash(const Spoil& spoil = [](const auto&) {}) const {
     const TempFolder copy;
     std::filesystem::copy(folder_.path(), copy.path());
+    std::filesystem::remove(copy / "store.db-whole");  // it is never synced
     spoil(copy.path());
     const Database started(copy.path());
     return {started.entries(), started.damage(), started.progress().commits};
@@ -185,7 +186,7 @@ TEST_F(AStoresJournal, AndTheSpareCopiesEachKeepBlameFromAStoreThatIsMissingAndT
   for (const Names& also : {Names{}, Names{"commits"}, Names{"store.db-ahead-1", "store.db-ahead-2"}}) {
     const TempFolder copy;
     std::filesystem::copy(folder_.path(), copy.path());
-    for (const auto* name : {"store.db", "store.db-wal"}) std::filesystem::remove(copy / name);
+    for (const auto* name : {"store.db", "store.db-wal", "store.db-whole"}) std::filesystem::remove(copy / name);
     for (const std::string& name : also) std::filesystem::remove(copy / name);
     const Entries blame{{"accusation/1.1/2.1", "earlier"}, {"finding/1.1/x", std::string(9000, 'B')}};
     {

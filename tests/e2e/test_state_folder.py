@@ -11,8 +11,8 @@ from plain_mesh import BIN, Mesh, Router
 pytestmark = needs_root
 
 FILES = ["store.db", "store.db-wal", "store.db-journal", "store.db-ahead-1", "store.db-ahead-2", "store.db.new",
-         "commits", "mesh", "wires", "learned_routes", "discard_routes.yaml", "customers.names",
-         "mesh-0123456789abcdef/probes/to-b/00000001.rounds"]
+         "store.db-whole", "commits", "mesh", "router", "wires", "learned_routes", "discard_routes.yaml",
+         "customers.names", "mesh-0123456789abcdef/probes/to-b/00000001.rounds"]
 
 
 @pytest.fixture

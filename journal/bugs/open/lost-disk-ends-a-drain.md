@@ -1,7 +1,7 @@
 # lost-disk-ends-a-drain: what only one router stores is lost with its disk
 
 **State:** partly fixed; the rest was not reached.
-**Known issue:** A router that loses its disk loses the counts and the record of harm that no neighbour has a copy of: those of its last two minutes or from behind a cut, and all if its key is lost too or all `f` + 1 holders fail it. It also loses a lasting drain that `tally drain` did not confirm.
+**Known issue:** A router that loses its disk loses the counts and the record of harm that no neighbour has a copy of: those of its last minute or less, or from behind a cut, and all if its key is lost too or all `f` + 1 holders fail it. It also loses a lasting drain that `tally drain` did not confirm.
 
 **How it showed.** A second reader found it in the guide to recovery, as a limit. But the command had confirmed the drain, and a host whose disk is replaced is just the kind that has been drained. On real routers it came back undrained.
 
@@ -21,6 +21,12 @@ A drain that a thief gave with the old key outlasts the pardon, until it is undo
 Its tests are `test_copies.py`, whose four all fail without it, `tests/daemon/copies_test.cc` and `tests/hostile/held_copies_test.cc`.
 
 **Fourth fix.** There are `f` + 1 holders, and what comes back from one goes to the others. `ACopyThatComesBackLate.*` and `ACopy.OutlastsAsManyLiarsAsTheMeshAllowsFor` fail without that.
+
+**Fifth fix.** Copies leave every 15 s, in place of once a minute. On two real routers with one busy customer each, for 150 s, the newest page at the holder got 15.8 s old, and 59.7 s for an owner of 0.4.0.
+A holder now syncs each page, and new counts go before a copy that is being made again: see [the design](../../decisions/counts-that-check-themselves.md). The table below is from before that.
+It costs an edge with few customers four times as many pages, each of a few hundred bytes and one sync at each holder. An edge with hundreds writes once a minute, and sends no more than before.
+
+A lost key was weighed again, and not built. Shares by XOR need no library, and no `f` holders could read the copy. But a thief of the old key and one lying holder could then make up counts where today there is a gap, and an edge with `f` neighbours or fewer could not use them at all.
 
 **What is left.** These are the arguments, and a second reader's finding follows them.
 

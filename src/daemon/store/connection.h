@@ -80,14 +80,27 @@ class Database::Connection {
 
   void apply(const Entries& changes, Progress progress) {
     run("BEGIN");
+    std::string& total = total_ ? *total_ : total_.emplace(total_of_sums());
     if (std::exchange(run_, progress.run) != progress.run) set_header_word("application_id", progress.run);
     set_header_word("user_version", progress.commits);
     for (const auto& [key, value] : changes) {
+      run("SELECT key, sum FROM sums WHERE key = ?", {key}, [&](const auto&, const auto& sum) { mix(total, sum); });
       value.empty() ? run("DELETE FROM entries WHERE key = ?", {key})
                     : run("REPLACE INTO entries VALUES (?, ?)", {key, value});
-      if (!value.empty()) run("REPLACE INTO sums VALUES (?, ?)", {key, sum_of_entry(key, value)});
+      if (value.empty()) continue;
+      const std::string sum = sum_of_entry(key, value);
+      run("REPLACE INTO sums VALUES (?, ?)", {key, sum});
+      mix(total, sum);
     }
+    run("REPLACE INTO total VALUES (0, ?)", {total});
     run("COMMIT");
+  }
+
+  // A later log over an earlier file can look sound, and lack the commits between them.
+  bool has_its_total() {
+    bool has = true;
+    run("SELECT id, sum FROM total", {}, [&](const auto&, const auto& sum) { has = sum == total_of_sums(); });
+    return has;
   }
 
   // `on_row` gets the first two columns. A statement is compiled once, as that costs more than to run it.
@@ -110,10 +123,14 @@ class Database::Connection {
   }
 
  private:
-  // A program that knows of no checksums, such as an older tallyd, takes them off the entries that it changes.
+  // A program that knows of no checksums, such as an older tallyd, takes them off the entries that it changes, and
+  // their total too.
   static constexpr std::array kSchema = {
       "CREATE TABLE IF NOT EXISTS entries (key BLOB PRIMARY KEY, value BLOB NOT NULL)",
       "CREATE TABLE IF NOT EXISTS sums (key BLOB PRIMARY KEY, sum BLOB NOT NULL) WITHOUT ROWID",
+      "CREATE TABLE IF NOT EXISTS total (id INTEGER PRIMARY KEY, sum BLOB NOT NULL)",
+      "CREATE TRIGGER IF NOT EXISTS put_sum AFTER INSERT ON sums BEGIN DELETE FROM total; END",
+      "CREATE TRIGGER IF NOT EXISTS cut_sum AFTER DELETE ON sums BEGIN DELETE FROM total; END",
       "CREATE TRIGGER IF NOT EXISTS put AFTER INSERT ON entries BEGIN DELETE FROM sums WHERE key = new.key; END",
       "CREATE TRIGGER IF NOT EXISTS cut AFTER DELETE ON entries BEGIN DELETE FROM sums WHERE key = old.key; END"};
   static constexpr int kLongestLog = 100;  // pages
@@ -126,6 +143,17 @@ class Database::Connection {
     long nanoseconds = 0;
     bool operator==(const Stamp&) const = default;
   };
+
+  static void mix(std::string& total, std::string_view sum) {
+    for (size_t at = 0; at < std::min(total.size(), sum.size()); ++at)
+      total[at] = static_cast<char>(total[at] ^ sum[at]);
+  }
+
+  std::string total_of_sums() {
+    std::string total = sum_of_entry("", "");
+    run("SELECT key, sum FROM sums", {}, [&](const auto&, const auto& sum) { mix(total, sum); });
+    return total;
+  }
 
   static Stamp stamp_of(const std::filesystem::path& file) {
     struct stat status = {};
@@ -182,7 +210,8 @@ class Database::Connection {
   Descriptor to_sync_;         // outlives the handle: to close it would end SQLite's lock
   std::unique_ptr<sqlite3, decltype(&sqlite3_close)> handle_{nullptr, sqlite3_close};
   std::map<std::string, Statement> compiled_;  // they must go before the handle
-  uint32_t run_ = 0;                           // as this connection has written it
+  std::optional<std::string> total_;
+  uint32_t run_ = 0;  // as this connection has written it
 };
 
 }  // namespace tallymesh

@@ -130,7 +130,7 @@ Database::Database(const fs::path& folder)
   }
 }
 
-// A router that has stopped leaves one file, for backups and for other programs.
+// A router that has stopped leaves all in SQLite's main file, for other programs.
 Database::~Database() {
   try {
     if (connection_ && !ahead_.empty()) commit({}, /*tidies=*/true);
@@ -153,8 +153,10 @@ void Database::read_or_salvage() {
   }
   for (const auto* suffix : {"", "-wal"}) fs::remove(with_suffix(copy, suffix));
   if (!fs::exists(file_) && count_.read().value_or(0) != 0) damage_ = "store.db is missing";
+  const Progress sound = damage_.empty() ? progress_ : Progress();
   replay_journal();
   if (damage_.empty() && progress_.is_behind(count_.read().value_or(progress_.commits))) damage_ = kLostCommits;
+  if (!damage_.empty()) take_whole_copy(sound);
   take_spares();
   if (!damage_.empty()) progress_ = {};
 }
@@ -170,6 +172,13 @@ void Database::replay_journal() {
     remember(changes);
     overlay(ahead_, changes);
   }
+}
+
+// After a loss of power the copy may be behind the journal.
+void Database::take_whole_copy(Progress sound) {
+  const auto commits = whole_.commits_after(sound);
+  for (const Journal::Commit& commit : commits) remember(commit.changes);
+  if (!commits.empty() && commits.back().progress.is_behind(progress_.commits)) remember(ahead_);
 }
 
 // A log that has lost its last commit looks sound, so the copies count without damage too.
@@ -202,6 +211,7 @@ void Database::read() {
   connection.run("SELECT key, sum FROM sums", {}, [&](const auto& key, const auto& sum) {
     if (drop_if_damaged(key, sum)) throw Damaged(fmt::format("the entry {:?} fails its checksum", key));
   });
+  if (schema.contains("total") && !connection.has_its_total()) throw Damaged("its pages are from different times");
 }
 
 // Reads from each end up to the damage. What the rows hold is for the router to check.
@@ -249,6 +259,7 @@ bool Database::write_ahead(const Entries& changes) {
   has_failed_ = false;
   remember(changes);
   overlay(ahead_, changes);
+  whole_.add(progress_, changes, entries_);
   count_.write(progress_.commits, spares_);
   return true;
 }
@@ -272,6 +283,7 @@ void Database::write(const Entries& changes, bool tidies) {
   }
   if (!may_commit || !damage_.empty()) rebuild();
   has_failed_ = false;
+  whole_.add(progress_, changes, entries_);
   count_.write(progress_.commits, spares_);
 }
 

@@ -12,6 +12,7 @@
 #include "daemon/store/commit_count.h"
 #include "daemon/store/journal.h"
 #include "daemon/store/mark.h"
+#include "daemon/store/whole_copy.h"
 #include "operator/files.h"
 
 namespace tallymesh {
@@ -55,6 +56,7 @@ class Database {
   void salvage(const std::filesystem::path& file);
   Progress next_commit();
   void replay_journal();
+  void take_whole_copy(Progress sound);
   void take_spares();
   void remember(const Entries& changes);
   std::future<bool> keep_spares(const Entries& changes, bool may_wait);
@@ -67,6 +69,7 @@ class Database {
   std::filesystem::path replacement_;  // if it exists it is complete, and newer than file_
   Descriptor lock_;
   CommitCount count_;
+  WholeCopy whole_{file_};
   uint32_t run_;
   Progress progress_;
   std::unique_ptr<Connection> connection_;
