@@ -124,15 +124,17 @@ def test_a_router_on_a_clone_of_anothers_disk_counts_nothing_of_it_and_erases_no
     assert a.ask("customer", name="acme")["sent"][0]["packets"] >= 100
 
 
+@needs_strace
 def test_the_gap_of_a_restart_lasts_until_packets_can_be_counted(pair: Mesh) -> None:
     a, _ = pair
-    pair.entry("a")["settings"]["routes"] = ["10.0.0.0/8", *(f"11.{n // 128}.{n % 128 * 2}.0/24" for n in range(8000))]
     pair.keygen()
     a.start()
     stop(a)
-    a.start()
+    slow_start = "strace -D -o /dev/null -e trace=flock -e inject=flock:delay_enter=2s".split()
+    a.process = a.host.start(*slow_start, BIN / "tallyd", "--config", a.config)
+    eventually(a.status, "a to answer")
     [(_, until)] = a.ask("customer", name="acme")["gaps"]
-    assert until > (a.folder / "control.sock").stat().st_mtime - 0.1, "which is made once the routes are in"
+    assert until > (a.folder / "control.sock").stat().st_mtime - 1, "which is made at the end of the start"
 
 
 def test_a_desk_whose_clock_is_fast_is_told_that_counts_are_missing(pair: Mesh) -> None:
