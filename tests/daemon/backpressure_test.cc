@@ -7,6 +7,8 @@ namespace {
 
 class ABacklog : public testing::Test {
  protected:
+  ABacklog() { keep_up(1ms); }
+
   // Each neighbour's datagrams are read at so many Mbit/s.
   void read(Duration time, const std::vector<size_t>& mbps, bool is_too_long = true) {
     for (const Instant end = now_ + time; now_ < end;) {
@@ -52,6 +54,30 @@ TEST_F(ABacklog, FromANeighbourThatIgnoresTheLimitDoesNotLowerItForTheOthers) {
 TEST_F(ABacklog, IsNotMisjudgedForAPauseOfTheProcess) {
   read(20ms, {1000});
   now_ += 200ms;
+  read(20ms, {1000});
+  EXPECT_NEAR(limit_mbps(), 800, 1);
+}
+
+TEST_F(ABacklog, ThatALongPauseHasLeftSetsNoLimitHoweverSlowlyItIsRead) {
+  const std::vector<size_t> probes(60, 1);
+  now_ += wait_ = 10s;
+  read(700ms, probes);
+  wait_ = 700ms;  // these came meanwhile
+  read(100ms, probes);
+  EXPECT_TRUE(pressure_.begin_discarding([] { return 8 << 20; }).empty());
+  EXPECT_EQ(limit_mbps(), 0);
+}
+
+TEST_F(ABacklog, ThatAFloodKeepsUpAfterALongPauseSetsALimit) {
+  now_ += 10s;
+  read(Backpressure::kMostWork + 20ms, {1000});
+  EXPECT_NEAR(limit_mbps(), 800, 1);
+}
+
+TEST_F(ABacklog, ThatComesOnceTheSocketHasBeenEmptiedAfterALongPauseSetsALimitAtOnce) {
+  now_ += 10s;
+  read(20ms, {1});
+  keep_up(1ms);
   read(20ms, {1000});
   EXPECT_NEAR(limit_mbps(), 800, 1);
 }

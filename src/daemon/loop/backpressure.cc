@@ -33,6 +33,8 @@ double bps_of(const auto& bytes_by_source, Duration time) {
 }  // namespace
 
 void Backpressure::on_emptied(Instant now) {
+  read_ = now;
+  unmeasured_until_ = Instant::never();
   sample_began_.reset();
   bytes_.clear();
   last_sample_ = {};
@@ -47,6 +49,17 @@ void Backpressure::on_emptied(Instant now) {
   if (is_wary && read_bps < kCut * limit_bps_) return;  // a limit that is not used shows nothing of a higher one
   const bool is_near = limit_bps_ > taken_bps_ / (kNear * kNear) && limit_bps_ < taken_bps_ * kNear;
   limit_bps_ *= ++rises_ > kMostRises ? 0 : is_near || is_wary ? kRise : 1.25;
+}
+
+// A pause, or a start, leaves the socket full of probes and handshake messages. They cost far more for each byte than
+// packets do, and no limit makes them fewer. So neither they nor those that pile up behind them are measured.
+bool Backpressure::is_left_by_a_pause(Instant now, Duration wait) {
+  if (std::exchange(read_, now) <= now - limits::kStall) unmeasured_until_ = now + kMostWork;
+  if (now - wait >= unmeasured_until_) return false;
+  sample_began_.reset();
+  bytes_.clear();
+  last_sample_ = {};
+  return true;
 }
 
 // During a backlog the router reads all that it can. So the limit never follows from the last one, and a source that

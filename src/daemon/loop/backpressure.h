@@ -39,6 +39,7 @@ class Backpressure {
   // `wait` is how long the last datagram had been in the socket.
   void on_emptied(Instant now);
   void on_backlog(Instant now, Duration wait, auto is_too_long) {
+    if (is_left_by_a_pause(now, wait)) return;
     if (!discarded_.empty() && now - wait < discards_until_) return;
     discarded_.clear();
     if (!sample_began_) sample_began_ = now;
@@ -72,9 +73,12 @@ class Backpressure {
     double heavy_bps = 0;  // the mean of those sources
   };
 
+  bool is_left_by_a_pause(Instant now, Duration wait);
   void end_sample(Instant now, Duration length, Duration wait, bool is_too_long);
   std::vector<Source> discard(double seconds_of_work);
 
+  Instant read_ = Instant::never();
+  Instant unmeasured_until_ = Instant::never();  // by when a datagram came
   std::optional<Instant> sample_began_;
   std::map<Source, size_t> bytes_;
   std::vector<Source> heavy_;  // in the last sample
