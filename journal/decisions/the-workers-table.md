@@ -24,6 +24,8 @@ It tells `Miss`, `Usage` once a steering round, `Sampled` and `ForeignSource`. O
 Apart, an outdated entry serves on if it was used in the last second and its routes are up and not barred. Otherwise up to 256 packets are held, for a second at most.
 An owner whose standing is not known is never guessed at an ingress, and keeps its addresses at an egress.
 
+Both rules lost packets in plain use, and are gone: see [first-burst-is-refused](../bugs/fixed/first-burst-is-refused.md) and [heirs-packets-are-spoofed](../bugs/fixed/heirs-packets-are-spoofed.md).
+
 ## Choices
 
 - **A cache that is filled at a miss, and no whole table.** A storm changes the map ten times a second, and an ingress of 3,200 routers has as many egresses. Routes had to stay lazy.

@@ -1,6 +1,8 @@
 // The customers attached to one simulated router. They go on sending while it is dead.
 #pragma once
 
+#include <deque>
+
 #include "router/router.h"
 #include "scenario/records.h"
 #include "scenario/stream.h"
@@ -13,6 +15,7 @@ class Customers {
   Customers(const scenario::Plan& plan, RouterId router);
 
   // `since_start` counts from the scenario's second 0. Without a router to take them, the packets are lost.
+  // While it wants none they wait, as in a device's queue.
   void send(Duration since_start, Router* router, Instant now);
   void receive(Bytes packet);
 
@@ -30,7 +33,7 @@ class Customers {
   scenario::Background background_;
   std::map<size_t, scenario::StreamSender> senders_;
   std::map<size_t, scenario::StreamChecker> checkers_;
-  std::vector<Buffer> offered_;
+  std::deque<Buffer> offered_;
   bool streams_first_ = false;
 };
 

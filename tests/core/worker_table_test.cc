@@ -96,14 +96,17 @@ TEST_F(AWorkerApart, TellsAMissOnceAndSendsWhatItHasHeldInOrder) {
   EXPECT_EQ(customers_.take_sent().at(CustomerId{}), 4);
 }
 
-TEST_F(AWorkerApart, HoldsOnlyAFewPacketsAndNotForLongAndCountsTheRest) {
-  for (int packet = 0; packet < 1000; ++packet) offer(2);
-  EXPECT_EQ(node_.counters.packets_refused, 1000 - 256);
+TEST_F(AWorkerApart, SaysWhenItsHoldIsFullAndRefusesNothingHoweverLongTheAnswerTakes) {
+  for (int packet = 0; packet < 1000; ++packet) {
+    EXPECT_EQ(forwarder_.is_hold_full(), packet >= 256);
+    offer(2);
+  }
   pass(limits::kLifetime + 1ms);
   forwarder_.refresh();
-  EXPECT_EQ(node_.counters.packets_refused, 1000);
   forwarder_.execute(routes_to_far());
-  EXPECT_THAT(sent_, testing::IsEmpty());
+  EXPECT_FALSE(forwarder_.is_hold_full());
+  EXPECT_EQ(node_.counters.packets_refused, 0);
+  EXPECT_EQ(collect().counts.at(0).packets, 1000);
 }
 
 TEST_F(AWorkerApart, GoesOnByAnOutdatedRouteThatIsInUse) {
@@ -170,24 +173,16 @@ TEST_F(AWorkerApart, ProtectsWhatIsClaimedAndSaysSoOnceARound) {
   EXPECT_THAT(collect().claimed, testing::IsEmpty());
 }
 
-TEST_F(AWorkerApart, DoesNotGuessWhichOfTwoOwnersIsNearer) {
-  forwarder_.execute(routes_to_far());
-  forwarder_.execute(boundary::SetRoutes{kNear, {{audit::route({0, 1}), 10, false}}});
-  offer(kSharedSite);
-  EXPECT_THAT(missed_, testing::UnorderedElementsAre(kNear, kFar));
+TEST_F(AWorkerApart, SendsAHeldPacketToAnotherOwnerIfItsOwnHasFailedMeanwhile) {
+  forwarder_.execute(boundary::SetStanding{kNear, {10}});
   forwarder_.execute(boundary::SetStanding{kFar, {20}});
-  EXPECT_THAT(sent_, testing::IsEmpty());
+  offer(kSharedSite);
   forwarder_.execute(boundary::SetStanding{kNear, {routing::kBarred, false}});
+  forwarder_.execute(boundary::SetRoutes{kNear, {{Route(), 10, false}}});
+  forwarder_.execute(routes_to_far());
+  EXPECT_THAT(missed_, testing::ElementsAre(kNear, kFar));
   EXPECT_THAT(sent_, testing::SizeIs(1));
   EXPECT_EQ(last_egress_, kFar);
-}
-
-TEST_F(AWorkerApart, AsksForTheStandingsInUseAsSoonAsTheyAreOutdated) {
-  forwarder_.execute(boundary::SetStanding{kFar, {20}});
-  pass(limits::kLifetime);
-  forwarder_.execute(boundary::SetStanding{kNear, {10}});
-  forwarder_.execute(boundary::SetConditions{.standings_revision = 2, .asks_ahead = true});
-  EXPECT_THAT(missed_, testing::ElementsAre(kNear));
 }
 
 TEST_F(AWorkerApart, LeavesAnOwnerItsAddressesUntilItHearsThatItIsGone) {
@@ -197,8 +192,9 @@ TEST_F(AWorkerApart, LeavesAnOwnerItsAddressesUntilItHearsThatItIsGone) {
   EXPECT_EQ(owners_.source_of(packet, kNear), Source::kAnothers);
   owners_.set(boundary::SetStanding{kFar, {routing::kBarred, false, /*has_lost_its_claim=*/true}});
   EXPECT_EQ(owners_.source_of(packet, kNear), Source::kOwn);
-  owners_.set_revision(2, false);
-  pass(limits::kLifetime);
+  pass(1h);
+  EXPECT_EQ(owners_.source_of(packet, kNear), Source::kOwn);
+  owners_.set(boundary::SetStanding{kFar, {20}});
   EXPECT_EQ(owners_.source_of(packet, kNear), Source::kAnothers);
 }
 

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <csignal>
 #include <mutex>
 #include <thread>
 
@@ -33,6 +34,32 @@ TEST(AWorkerLock, LetsTheControlPlaneInBetweenTheBatchesOfATurnThatNeverEnds) {
       lock.give_way();
     }
   });
+}
+
+TEST(AWorkerLock, LetsTheWorkerGoOnIfTheControlPlaneStallsWhileItWantsIt) {
+  static std::atomic<bool> is_stalled = false;
+  const auto old_handler = std::signal(SIGUSR1, [](int) {
+    for (is_stalled = true; is_stalled;) std::this_thread::yield();
+  });
+  WorkerLock lock;
+  lock.begin_use();
+  bool has_held = false;
+  std::jthread control;
+  lock.run([&] {
+    control = std::jthread([&] {
+      const std::scoped_lock held(lock);
+      has_held = true;
+    });
+    while (!lock.is_awaited()) std::this_thread::yield();
+    ::pthread_kill(control.native_handle(), SIGUSR1);
+    while (!is_stalled) std::this_thread::yield();
+    while (lock.is_awaited()) lock.give_way();
+    EXPECT_FALSE(has_held);
+    is_stalled = false;
+    while (!has_held) lock.give_way();
+  });
+  control.join();
+  std::signal(SIGUSR1, old_handler);
 }
 
 TEST(AWorkerLock, GivesTheWorkerItsTurnsAmidHoldsThatNeverEnd) {

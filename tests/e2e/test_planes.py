@@ -2,6 +2,7 @@
 import contextlib
 import ctypes
 import os
+import socket
 from pathlib import Path
 
 import pytest
@@ -83,6 +84,30 @@ def test_a_router_whose_control_plane_hangs_has_failed_and_comes_back(tmp_path):
             stream.flows()
         assert stream.arrived == sorted(set(stream.arrived))
         assert verdicts(mesh) <= {"unstable"}
+
+
+@needs_root
+@pytest.mark.skipif(len(os.sched_getaffinity(0)) <= 2, reason="two cores may both carry packets")
+@pytest.mark.parametrize("carrying", [1, 2])
+def test_a_first_burst_waits_for_its_route_in_the_devices_queue(tmp_path, carrying):
+    burst = 2000
+    with Mesh(tmp_path, {"a-z": 1}, threads=2, min_threads=carrying, dead_time_ms=2000) as mesh:
+        a, z = mesh["a"], mesh["z"]
+        mesh.start()
+        out, into = (router.host.socket(socket.AF_INET, socket.SOCK_DGRAM) for router in (a, z))
+        with out, into:
+            out.bind((a.address, 0))
+            into.bind((z.address, 0))
+            eventually(lambda: "tally0" in a.host.run(f"ip route get {z.address} || true"), "the host's route")
+            with control_plane_hung(a):
+                for _ in range(burst):
+                    out.sendto(b"x", into.getsockname())
+
+            def arrived_or_shed():  # a machine that is busy may make it shed
+                shed = a.status()["counters"]["drops"].get("shed", 0)
+                return int(z.status()["counters"]["packets_delivered"]) + int(shed)
+
+            eventually(lambda: arrived_or_shed() >= burst, "the whole burst")
 
 
 @needs_root

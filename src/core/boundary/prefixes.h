@@ -15,6 +15,8 @@ struct Standing {
   uint64_t distance = 0;  // what it costs to leave the mesh there
   bool is_in_reach = true;
   bool has_lost_its_claim = false;  // it is gone for good
+
+  bool operator==(const Standing&) const = default;
 };
 
 class Prefixes {

@@ -26,7 +26,6 @@ constexpr count::BucketId bucket_of(uint32_t flow) { return flow % limits::kMost
 struct SetConditions {
   uint32_t routes_revision = 1;
   uint32_t standings_revision = 1;
-  bool asks_ahead = false;                  // for the standings in use, as soon as they are outdated
   bool watches_drains = false;              // only then need Carried and ProbePassed be told
   Instant outage_until = Instant::never();  // only so long need reports be shown to the segments' counters
   Instant rescued_crowded_until = Instant::never();
@@ -73,6 +72,7 @@ struct SetPrefixes {
   std::shared_ptr<const forward::Prefixes> prefixes;
 };
 
+// A worker that runs apart is sent each owner's unasked, and its revision stays. An egress could not wait for one.
 struct SetStanding {
   RouterId owner;
   forward::Standing standing;

@@ -19,14 +19,12 @@ Crossing::Crossing(Host& host, Worker& worker, Control control, const crypto::Se
 
 // A pause of the whole router uses up little of the lease, or the worker would stop for the control plane's sake just
 // when its neighbours wait for it.
-bool Crossing::advance(Instant now) {
-  if (!is_leased()) return false;
-  if (now == ran_) return true;  // the packets of one instant make a batch
+void Crossing::advance(Instant now) {
+  if (now == ran_) return;  // the packets of one instant make a batch
   move_clock(now);
   const Duration pause = clock_.now() - std::exchange(ran_, clock_.now());
   lease_used_ += std::min(pause, 2 * kPollPeriod);
   if (pause >= limits::kNoticeablePause) worker_.links.on_pause(pause);
-  return true;
 }
 
 void Crossing::move_clock(Instant now) {
@@ -36,7 +34,9 @@ void Crossing::move_clock(Instant now) {
 
 // A router's turn has ended only when both planes have had theirs. So if either lags, the router does.
 void Crossing::poll(Instant now) {
-  if (!advance(now)) return;
+  if (!is_leased()) return;
+  advance(now);
+  is_poll_granted_ = false;
   worker_.forwarder.flush();
   // With the table that they speak of, or a route would be cleared again by the old verdicts, and stay so.
   if (delay_ && now >= commands_due_) copy_table(), run_commands();
@@ -94,9 +94,10 @@ void Crossing::follow_control() {
 std::pair<Crossing::Turn, Instant> Crossing::begin_turn(Instant now) {
   const boundary::Hold held(this);
   move_clock(now);
-  lease_used_ = 0s;
   turn_began_ = now = clock_.now();
-  if (now - ran_ > limits::kNoticeablePause) return {Turn::kNone, now};
+  is_poll_granted_ = now - ran_ > limits::kNoticeablePause;
+  if (is_poll_granted_) return {Turn::kNone, now};
+  lease_used_ = 0s;
   const bool has_polled = now - polled_ <= limits::kNoticeablePause;
   if (has_polled && std::exchange(is_load_unmeasured_, false)) worker_.links.measure_load();
   events_.take();

@@ -41,9 +41,9 @@ class Crossing final : public boundary::Gate {
   Worker::Events events() { return events_.inlet(); }
 
   // The worker's side.
-  bool is_leased() const { return lease_used_ < kLease; }
-  // Before each input. False if it must not be taken.
-  bool advance(Instant now);
+  bool is_leased() const { return lease_used_ < kLease || is_poll_granted_; }
+  // Before each input.
+  void advance(Instant now);
   void poll(Instant now);
   void tell_control(EventQueue::Action action) { events_.add(std::move(action)); }
   bool has_news() const;
@@ -53,7 +53,8 @@ class Crossing final : public boundary::Gate {
   void post(Command command) override;
   void hold() override;
   void release() override;
-  // Renews the lease, and takes the worker's news. Returns too how far the worker's time has come.
+  // Takes the worker's news, and renews the lease. Returns too how far the worker's time has come. A turn that can do
+  // nothing grants the worker only the one poll that the next turn needs.
   std::pair<Turn, Instant> begin_turn(Instant now);
   void deliver_events() { events_.deliver(control_.clock.now()); }
   void end_turn(bool has_left);
@@ -95,6 +96,7 @@ class Crossing final : public boundary::Gate {
   Copied<verdict::Verdicts> verdicts_;
   EventQueue events_;
   Duration lease_used_{};
+  bool is_poll_granted_ = false;
   bool has_left_ = false;
   Instant ran_ = clock_.now();
   Instant polled_ = clock_.now();

@@ -9,9 +9,10 @@ void Router::on_datagram(Instant now, Bytes datagram) {
   parts_->worker.links.on_datagram(datagram);
 }
 
+// Even if the lease has run out since it was read: nobody would send it again, as a neighbour does a datagram.
 void Router::on_packet(Instant now, Bytes packet) {
   const bool joins_batch = !parts_->crossing && now == parts_->clock.now();
-  if (!joins_batch && !parts_->advance_worker(now)) return on_packet_refused(packet, pb::Loss::OVERLOAD);
+  if (!joins_batch) parts_->advance_worker(now);
   if (!parts_->crossing && !parts_->worker.forwarder.has_batch()) parts_->supervisor.publish_for_ingress();
   parts_->worker.forwarder.on_customer_packet(packet);
 }
@@ -79,6 +80,8 @@ uint64_t Router::repaired_bytes() const { return parts_->worker.context.counters
 void Router::poll_worker(Instant now) { parts_->crossing->poll(now); }
 
 bool Router::may_forward() const { return !parts_->crossing || parts_->crossing->is_leased(); }
+
+bool Router::wants_packets() const { return may_forward() && !parts_->worker.forwarder.is_hold_full(); }
 
 bool Router::needs_control() const { return parts_->crossing->has_news(); }
 

@@ -174,6 +174,8 @@ class Daemon::Loop final : private Host {
   Instant now_;
   const bool is_apart_;  // the control plane has a thread, and `now_` is the worker's
   Instant controls_now_;
+  Instant controls_try_{};  // at a turn
+  std::atomic<uint32_t> workers_turns_ = 0;
   mutable WorkerLock worker_lock_;
   std::atomic<bool> is_control_woken_ = false;
   UdpSocket socket_;
@@ -244,6 +246,7 @@ class Daemon::Loop final : private Host {
   CrewSize crew_size_;
   std::vector<std::unique_ptr<Batch>> batches_;  // one for each thread
   Batch* in_router_ = nullptr;                   // null between shifts
+  std::atomic<bool> wants_packets_ = true;       // the router's word, for those outside its turnstile
   bool is_shifts_first_ = false;                 // these three belong to the reading
   Instant last_read_{};
   std::exception_ptr tun_fault_;

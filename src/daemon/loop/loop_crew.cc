@@ -35,8 +35,10 @@ void Daemon::Loop::size_crew() {
 
 void Daemon::Loop::work_shift() {
   is_shifts_first_ = true;
+  wants_packets_ = router_->wants_packets();
   crew_.work({threads_, kLongestShift, crew_size_.threads() > 1 ? kBusyPatience : 0us});
   if (tun_fault_) std::rethrow_exception(tun_fault_);
+  if (!wants_packets_) wake_control();  // the turn may go on for long
   now_ = std::max(now_, last_read_);
   report_sealed();
   if (tun_ && socket_.was_emptied()) egress_drop_.on_read(read_clock(), 0s);
@@ -67,7 +69,7 @@ Crew::Outcome Daemon::Loop::carry(Batch& batch) {
 // one thread, what neighbours have sent goes first.
 Crew::Outcome Daemon::Loop::read(Batch& batch) {
   const bool is_first = std::exchange(is_shifts_first_, false);
-  if (has_read_enough() || tun_fault_ || (!is_first && worker_lock_.is_wanted())) return Crew::Outcome::kEnough;
+  if (has_read_enough() || tun_fault_ || (!is_first && worker_lock_.is_awaited())) return Crew::Outcome::kEnough;
   if (tun_ && (is_first || socket_.was_emptied())) read_tun(batch);
   batch.now = last_read_ = read_clock();
   batch.received = receive(batch.arrivals);
@@ -80,7 +82,8 @@ Crew::Outcome Daemon::Loop::read(Batch& batch) {
 
 void Daemon::Loop::read_tun(Batch& batch) try {
   batch.reads_before = tun_->reads();
-  for (size_t used = 0; used < Batch::kTunBytes && batch.reads.size() < Batch::kTunReads;) {
+  is_tun_empty_ = false;
+  for (size_t used = 0; wants_packets_ && used < Batch::kTunBytes && batch.reads.size() < Batch::kTunReads;) {
     const auto read = tun_->read(std::span(batch.tun_memory).subspan(used, kLargestOffloaded));
     is_tun_empty_ = read.empty();
     if (is_tun_empty_) return;
@@ -115,6 +118,7 @@ void Daemon::Loop::stamp(Batch& batch) {
   router_->header_into(&batch.prework);
   for (const auto& [packet, read] : batch.offered) offer(packet, read);
   router_->header_into(nullptr);
+  if (!router_->wants_packets()) wants_packets_ = false;
 }
 
 void Daemon::Loop::route(Batch& batch) {

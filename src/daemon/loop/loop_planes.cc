@@ -46,7 +46,7 @@ void Daemon::Loop::carry_packets() {
     if (is_restored || !router_->may_forward()) return void(until = read_clock() + 1ms);
     until = std::min(until, workers_turn());
     inputs[0].fd = socket_.descriptor();
-    inputs[1].fd = tun_ ? tun_->descriptor() : -1;
+    inputs[1].fd = tun_ && router_->wants_packets() ? tun_->descriptor() : -1;
   });
   if (is_restored) wake_control();
   const Nanoseconds wait = until - read_clock();
@@ -58,6 +58,7 @@ Instant Daemon::Loop::workers_turn() {
   const bool socket_empty = read_inputs();
   send_after(departures_ ? &*departures_ : nullptr, [this] { router_->poll_worker(now_); });
   flush();
+  ++workers_turns_;
   if (router_->needs_control()) wake_control();
   size_crew();
   return next_turn(socket_empty, Instant::max());
@@ -82,9 +83,18 @@ void Daemon::Loop::keep_for_control(Bytes link_probe) {
 bool Daemon::Loop::controls_turn() {
   notice_restore();
   const Instant last = std::exchange(controls_now_, read_clock());
+  const bool is_late = controls_now_ - std::exchange(controls_try_, controls_now_) > limits::kNoticeablePause;
   if (store_->is_overdue(controls_now_)) on_store_failed("the disk does not answer");
   bool has_run = false;
-  store_->write_together([&] { has_run = router_->poll_control(controls_now_); });
+  const auto poll = [&] { store_->write_together([&] { has_run = router_->poll_control(controls_now_); }); };
+  const uint32_t turns = workers_turns_;
+  poll();
+  // The worker has been granted one poll. A thread that is late after every sleep must not sleep until then.
+  if (!has_run && is_late) {
+    for (Nanoseconds left = limits::kNoticeablePause; left > 0s && workers_turns_ == turns;) left -= spin();
+    controls_try_ = controls_now_ = read_clock();
+    poll();
+  }
   if (has_run) tend_host();
   if (!has_run) controls_now_ = last;
   return has_run;

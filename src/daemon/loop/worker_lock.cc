@@ -1,15 +1,18 @@
 #include "daemon/loop/worker_lock.h"
 
+#include <thread>
+
 #include "daemon/loop/loop_timer.h"
 #include "daemon/loop/turnstile.h"
 
 namespace tallymesh {
 namespace {
 
-constexpr Duration kControlsPatience = 1ms;     // for a batch to end
-constexpr Duration kWorkersPatience = 200us;    // for a hold to
-constexpr Duration kOffer = 3us;                // enough for a thread that spins
-constexpr Duration kLongestControlWait = 20ms;  // then the offer stands until it is taken
+constexpr Duration kControlsPatience = 1ms;   // for a batch to end
+constexpr Duration kWorkersPatience = 200us;  // for a hold to
+constexpr Duration kOffer = 3us;              // enough for a thread that spins
+constexpr Duration kLongOffer = 2ms;          // enough for one that must be woken, and may need this core
+constexpr Duration kLongOfferSpacing = 20ms;
 
 }  // namespace
 
@@ -17,7 +20,6 @@ void WorkerLock::take_for_control() {
   wanted_since_ = read_clock();
   take(kControlsPatience, does_worker_wait_);
   wanted_since_ = Instant::max();
-  wanted_since_.notify_all();
 }
 
 void WorkerLock::take_for_worker() {
@@ -43,11 +45,15 @@ void WorkerLock::release() {
   changes_.notify_all();
 }
 
+// A control plane that lets a long offer pass has stalled. The lease says how long the worker may go on without it.
 void WorkerLock::offer() {
   const Instant since = wanted_since_;
   release();
   for (Nanoseconds left = kOffer; left > 0s && wanted_since_.load() == since;) left -= spin();
-  if (since < read_clock() - kLongestControlWait) wanted_since_.wait(since);
+  if (const Instant now = read_clock(); std::max(since, offered_long_) < now - kLongOfferSpacing) {
+    while (wanted_since_.load() == since && read_clock() < now + kLongOffer) std::this_thread::sleep_for(50us);
+    offered_long_ = read_clock();
+  }
   take_for_worker();
 }
 

@@ -28,8 +28,8 @@ class WorkerLock {
     const Exit exit{*this};
     turn();
   }
-  // These two within a turn. The first is for its crew too.
-  bool is_wanted() const { return wanted_since_.load() != Instant::max(); }
+  // These two within a turn. The first is for its crew too, which does not stop for a thread that has stalled.
+  bool is_awaited() const { return is_wanted() && wanted_since_.load() > offered_long_; }
   void give_way() {
     if (is_wanted()) offer();
   }
@@ -40,6 +40,7 @@ class WorkerLock {
     WorkerLock& lock;
   };
 
+  bool is_wanted() const { return wanted_since_.load() != Instant::max(); }
   void take_for_control();
   void take_for_worker();
   void take(Duration patience, const std::atomic<bool>& must_wait);
@@ -49,6 +50,7 @@ class WorkerLock {
   alignas(128) std::atomic<uint32_t> changes_ = 0;  // odd while it is taken
   std::atomic<bool> does_worker_wait_ = false;
   std::atomic<Instant> wanted_since_ = Instant::max();  // by the control plane
+  Instant offered_long_{};                              // when that last ended
   bool is_in_use_ = false;
   alignas(128) size_t holds_ = 0;
 };

@@ -19,6 +19,16 @@ Standing EgressLookup::standing_of(RouterId owner) {
   return topology_.node(owner).cannot_deliver ? Standing{routing::kBarred, false} : Standing{distance};
 }
 
+std::vector<std::pair<RouterId, Standing>> EgressLookup::all_standings() {
+  removed_.clear();  // the distances may be later than the map's revision
+  std::vector<std::pair<RouterId, Standing>> all;
+  for (size_t id = 0; id < topology_.size(); ++id) {
+    const wire::Certificate* owner = topology_.certificate(wire::router_id(id));
+    if (owner && owner->has_prefixes) all.emplace_back(owner->id, standing_of(owner->id));
+  }
+  return all;
+}
+
 std::optional<RouterId> EgressLookup::of(const wire::IpHeader& header) {
   return prefixes().egress_of(header.destination, host_routes_(header),
                               [this](RouterId owner) { return standing_of(owner); });
@@ -42,16 +52,18 @@ bool EgressLookup::has_left(RouterId router) {
 }
 
 // Nothing takes a certificate back. But a crash leaves a router's links in its neighbours' certificates, and a removal
-// does not. Several may have been removed together.
+// does not. Several may have been removed together. All that one walk meets share its answer.
 bool EgressLookup::is_removed(RouterId router) {
-  const auto [answer, is_new] = removed_.try_emplace(router, false);
-  if (!is_new) return answer->second;
+  if (const auto known = removed_.find(router); known != removed_.end()) return known->second;
   bool is_disowned = false;
   std::set<RouterId> seen{router};
   for (std::vector<RouterId> next{router}; !next.empty();) {
     const RouterId one = next.back();
     next.pop_back();
-    if (!topology_.certificate(one) || distance_(one) < routing::kBarred) return false;
+    if (removed_.contains(one) || !topology_.certificate(one) || distance_(one) < routing::kBarred) {
+      is_disowned = false;
+      break;
+    }
     for (const routing::Edge& edge : topology_.node(one).edges) {
       if (topology_.certificate(edge.to) && !topology_.edge(edge.to, one)) {
         is_disowned = true;
@@ -60,7 +72,8 @@ bool EgressLookup::is_removed(RouterId router) {
       }
     }
   }
-  return answer->second = is_disowned;
+  for (const RouterId one : seen) removed_[one] = is_disowned;
+  return is_disowned;
 }
 
 void EgressLookup::follow_certificates() {

@@ -27,8 +27,11 @@ class EgressLookup {
   // Brought up to date.
   const Prefixes& prefixes();
   Standing standing_of(RouterId owner);
+  std::vector<std::pair<RouterId, Standing>> all_standings();
   // Grows whenever a standing might change, other than by a distance.
   uint64_t revision() const { return topology_.revision() + key_changes_; }
+  // The same, but not for a mere advertisement.
+  uint64_t owners_revision() const { return topology_.certificates_seen() + key_changes_; }
 
   // The egress that a worker would find.
   std::optional<RouterId> of(const wire::IpHeader& header);

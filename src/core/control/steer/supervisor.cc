@@ -18,14 +18,26 @@ Supervisor::Supervisor(boundary::Remote<boundary::Forwarding> forwarder, audit::
 void Supervisor::publish() {
   const boundary::SetConditions conditions{
       .routes_revision = static_cast<uint32_t>(steering_.revision()),
-      .standings_revision = static_cast<uint32_t>(table_.next_revision() + egresses_.revision()),
-      .asks_ahead = forwarder_.is_apart(),
+      .standings_revision =
+          forwarder_.is_apart() ? 1 : static_cast<uint32_t>(table_.next_revision() + egresses_.revision()),
       .watches_drains = auditor_.drains.is_watching(),
       .outage_until = auditor_.exchange.outage_seen_until(),
       .rescued_crowded_until = steering_.claims().rescued_crowded_until(),
       .keep_longer = keep_longer_};
   if (conditions != conditions_) send(conditions_ = conditions);
-  if (forwarder_.is_apart() && certificates_seen_ != context_.topology.certificates_seen()) send_prefixes();
+  if (!forwarder_.is_apart()) return;
+  if (has_customers_) send_standings();
+  if (certificates_seen_ != context_.topology.certificates_seen()) send_prefixes();
+}
+
+// That takes a search, so other news than a certificate waits for the table's next revision.
+void Supervisor::send_standings() {
+  const uint64_t revision = table_.next_revision() + egresses_.owners_revision();
+  if (std::exchange(standings_revision_, revision) == revision) return;
+  for (const auto& [owner, standing] : egresses_.all_standings()) {
+    const auto [sent, is_new] = standings_.try_emplace(owner, standing);
+    if (std::exchange(sent->second, standing) != standing || is_new) send(boundary::SetStanding{owner, standing});
+  }
 }
 
 void Supervisor::publish_for_ingress() {
@@ -88,7 +100,7 @@ void Supervisor::on(const boundary::Miss& event) {
       publish();
       return send(boundary::SetStanding{event.router, egresses_.standing_of(event.router)});
     case boundary::Miss::Of::kPrefixes:
-      return send_prefixes();
+      return forwarder_.is_apart() ? publish() : send_prefixes();
   }
 }
 

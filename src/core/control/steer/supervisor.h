@@ -16,6 +16,7 @@ class Supervisor final : public boundary::PacketEvents {
              routing::RouteTable& table, EgressLookup egresses);
 
   void set_alarm(Alarm alarm) { alarm_ = std::move(alarm); }
+  void set_has_customers(bool has_them) { has_customers_ = has_them; }
   EgressLookup& egresses() { return egresses_; }
   Route route_of(Bytes packet);
 
@@ -40,6 +41,7 @@ class Supervisor final : public boundary::PacketEvents {
   void send(const boundary::RouteCommand& command) { forwarder_.tell(&boundary::Forwarding::execute, command); }
   void send_routes(RouterId egress);
   void hand_over();
+  void send_standings();
   void send_prefixes();
   void send_sampling();
 
@@ -51,9 +53,12 @@ class Supervisor final : public boundary::PacketEvents {
   // As they were last sent.
   boundary::SetConditions conditions_;
   boundary::SetSampling sampling_;
+  HashMap<RouterId, Standing> standings_;
+  uint64_t standings_revision_ = 0;
   uint64_t certificates_seen_ = 0;
   Duration keep_longer_{};
 
+  bool has_customers_ = true;
   EgressLookup egresses_;
   FastReroute reroute_;
   Alarm alarm_ = [](const std::string&) {};

@@ -77,9 +77,8 @@ void Forwarder::refuse(CustomerId customer, Drop reason, pb::Loss::Cause cause) 
 void Forwarder::admit(Offer& offer) {
   offer.route.clear();
   offer.egress = egress_for(offer.ip_header, offer.next_hops);
-  if (owners_.has_guessed() && context_.links.caught_up()) return hold_back(offer);
   if (!offer.egress) return refuse(offer.customer, Drop::kNoRoute, pb::Loss::NO_ROUTE);
-  if (intake_.admits(context_.clock.now(), context_.links.overload().admitted_fraction())) return;
+  if (offer.was_held || intake_.admits(context_.clock.now(), context_.links.overload().admitted_fraction())) return;
   if (intake_.spares(context_.clock.now(), {*offer.egress, offer.customer})) return;
   refuse(offer.customer, Drop::kShed, pb::Loss::OVERLOAD);
   offer.egress.reset();
@@ -118,7 +117,7 @@ void Forwarder::enter(const Offer& offer) {
 }
 
 void Forwarder::on_oversize(Bytes packet, const wire::IpHeader& ip_header) {
-  if (!egress_for(ip_header, edge_.next_hops(ip_header)) && !owners_.has_guessed())
+  if (!egress_for(ip_header, edge_.next_hops(ip_header)))
     return refuse(customers_.count(ip_header.source), Drop::kNoRoute, pb::Loss::NO_ROUTE);
   const auto mtu = static_cast<uint16_t>(mtu_);
   const std::vector<Buffer> pieces = wire::fragment(packet, mtu);
@@ -403,7 +402,6 @@ void Forwarder::refresh() {
   filter_.poll();
   if (fib_ticks_.due(context_.clock.now())) fib_.tick();
   resent_.poll();
-  release_held();
 }
 
 void Forwarder::poll() {

@@ -10,14 +10,14 @@ void Forwarder::execute(const boundary::RouteCommand& command) {
 void Forwarder::obey(const boundary::SetConditions& command) {
   conditions_ = command;
   routes_.set_revision(command.routes_revision);
-  owners_.set_revision(command.standings_revision, command.asks_ahead);
+  owners_.set_revision(command.standings_revision);
   recent_.set_memory(RecentPackets::kShortMemory + command.keep_longer);
 }
 
 void Forwarder::obey(const boundary::SetRoutes& command) {
   routes_.set(command);
   if (!command.left.empty()) resend_stranded(command);
-  release_held();
+  release_held(command.egress);
 }
 
 void Forwarder::resend_stranded(const boundary::SetRoutes& command) {
@@ -73,22 +73,17 @@ std::optional<RouterId> Forwarder::first_hop_of(Bytes packet) {
 }
 
 void Forwarder::hold_back(Offer& offer) {
-  offer.egress.reset();
-  if (held_.size() == kMostHeld) return refuse(offer.customer, Drop::kNoRoute, pb::Loss::NO_ROUTE);
   held_.push_back({offer, Buffer(offer.packet.begin(), offer.packet.end())});
-  held_.back().offer.held_since = std::min(offer.held_since, context_.clock.now());
+  held_.back().offer.was_held = true;
+  offer.egress.reset();
 }
 
-// In their order, and before any later packet. Those that still lack something are held again.
-void Forwarder::release_held() {
+// In their order, and before any later packet. One whose prefix has changed hands meanwhile may be held again.
+void Forwarder::release_held(RouterId egress) {
   if (held_.empty()) return;
   for (Held& held : std::exchange(held_, {})) {
     held.offer.packet = held.packet;
-    if (context_.clock.now() - held.offer.held_since > limits::kLifetime) {
-      refuse(held.offer.customer, Drop::kNoRoute, pb::Loss::NO_ROUTE);
-    } else {
-      take(std::span(&held.offer, 1));
-    }
+    held.offer.egress == egress ? take(std::span(&held.offer, 1)) : held_.push_back(std::move(held));
   }
 }
 

@@ -22,11 +22,11 @@ class OwnerCache {
 
   OwnerCache(const count::Context& context, boundary::PacketEvents& events) : context_(context), events_(events) {}
 
-  void set_revision(uint32_t revision, bool asks_ahead);
-  void set(const boundary::SetPrefixes& command) { prefixes_ = command.prefixes; }
-  void set(const boundary::SetStanding& command) {
-    standings_[command.owner] = {command.standing, revision_, context_.clock.now()};
+  void set_revision(uint32_t revision) {
+    if (std::exchange(revision_, revision) != revision) standings_.clear();
   }
+  void set(const boundary::SetPrefixes& command) { prefixes_ = command.prefixes; }
+  void set(const boundary::SetStanding& command) { standings_[command.owner] = command.standing; }
 
   // See base/prefetch.h.
   void prefetch(const wire::IpHeader& header, const wire::NextHops& next_hops) const {
@@ -35,18 +35,9 @@ class OwnerCache {
   std::optional<RouterId> egress_of(const wire::IpHeader& header, const wire::NextHops& next_hops) {
     return prefixes().egress_of(header.destination, next_hops, [this](RouterId owner) { return standing_of(owner); });
   }
-  // Whether the last answer lacked a standing, which has been asked for.
-  bool has_guessed() const { return has_guessed_; }
-  // An owner whose standing is not known keeps its addresses.
   Source source_of(Bytes packet, RouterId ingress);
 
  private:
-  struct Known {
-    Standing standing;
-    uint32_t as_of = 0;                     // a revision
-    Instant current_at = Instant::never();  // when it was last seen to be
-    bool is_asked = false;
-  };
   struct Named {
     uint32_t serial = 0;  // of the ingress's certificate
     std::set<RouterId> owners;
@@ -54,7 +45,6 @@ class OwnerCache {
 
   // Apart, they follow the map unasked, within a turn of the control plane.
   const Prefixes& prefixes() {
-    has_guessed_ = false;
     const uint64_t seen = context_.table.map.certificates_seen();
     if (prefixes_->certificates_seen() < seen && std::exchange(asked_for_, seen) != seen)
       events_.on(boundary::Miss{boundary::Miss::Of::kPrefixes});
@@ -65,11 +55,10 @@ class OwnerCache {
 
   std::shared_ptr<const Prefixes> prefixes_ = std::make_shared<Prefixes>();
   uint64_t asked_for_ = 0;  // so many certificates
-  bool has_guessed_ = false;
   uint32_t revision_ = 1;
   const count::Context& context_;
   boundary::PacketEvents& events_;
-  HashMap<RouterId, Known> standings_;
+  HashMap<RouterId, Standing> standings_;
   std::map<RouterId, Named> named_;  // by ingress
 };
 
