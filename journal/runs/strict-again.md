@@ -26,6 +26,7 @@ Where the routers cannot meet an old check, it stands beside the loosened one, a
 | `TakesBackRoutersThatRestart...` | No alarm after second 50 | One, by name | Both. The old one fails by operators-word |
 | `test_every_answer.py` | No further alert | `TallymeshNeedsResume`, for any reason and at any router, while one is catching up | Only a router that is catching up may ask, and only for a history. The wait itself is the expected failure of waits-for-the-operator |
 | `a_lagging_router_seals_nothing_soon_after_a_record`, and its twin | A router that lags makes no seal for 9 s after a record | Every seal waits 20 s | Unchanged, as the new rule is the stricter. The old one gave a record 10 s to cross before an epoch that it counts for was sealed, and now each has 17 at least. A seal of an earlier epoch in those 9 s breaks no promise, so there is no bug to list |
+| Five tests of steering | Their suspect passes everything | It drops 5% | Both. `ASuspectThatLiesLow.*` are the old five. Two hold, and three fail by [acquitted-dropper](../bugs/open/acquitted-dropper.md) |
 | `trickle-behind-resets` | One seed is expected to fail | Seeds are tried until one does | That stays. `KeepsAThinRouteNoMoreOftenThanRecorded` also counts 20 seeds, against 27 failures of 60 at f5a8072e |
 | `overflow-shuns-the-lossy` | The same | The same | Unchanged. It begins with the old seed, which fails, so it plays just the old check. It fails on 52 seeds of 60, so no count of 20 could show it getting worse |
 | The data plane's cap | 12,500 lines for two folders | 12,500 and 3,200 | Both. The old one fails by [core-outgrew-its-rules](../bugs/open/core-outgrew-its-rules.md), with 13,250 |
