@@ -11,6 +11,9 @@ LIMIT_STATES = {"impossible", "no fault", "partly fixed; the rest is impossible"
 TOO_LARGE_FOR_THE_SUITE = {"continent-loses"}  # it takes some 600 cores to show
 # The open bugs that the suite does not show, each with the reason. Keep it short.
 UNTESTED: dict[str, str] = {
+    "newer-frr-sees-the-discard-routes": "it takes FRR 10.2 or later, which Debian 12 lacks",
+    "newest-frr-forgets-the-meshs-routes": "it takes FRR 10.7, which Debian 12 lacks",
+    "slow-hosts-collapse": "it takes 448 routers and 16 quiet cores",
 }
 
 
