@@ -130,6 +130,29 @@ TEST_P(ThePlanesApartOnSeed, DeliverTheSamePacketsAndGiveTheSameVerdictsAsTogeth
 
 INSTANTIATE_TEST_SUITE_P(Fuzz, ThePlanesApartOnSeed, testing::Range(uint64_t{1}, uint64_t{13}));
 
+TEST(AnEgressWithThePlanesApart, HasEveryRoutersKeyAsSoonAsItIsBackFromACrash) {
+  std::string routers;
+  std::string links;
+  std::string streams;
+  for (int leaf = 0; leaf < 100; ++leaf) {
+    routers += fmt::format("{{name: r{}}},", leaf);
+    links += fmt::format("{{ends: [hub, r{}], cost: 1, delay_ms: 1}},", leaf);
+    streams += fmt::format("{{name: s{0}, from: r{0}, to: z, pps: 100, size: 100}},", leaf);
+  }
+  constexpr auto kScenario = R"(
+duration_s: 4
+topology: {{routers: [{{name: hub}}, {{name: z}}, {}], links: [{{ends: [hub, z], cost: 1, delay_ms: 1}}, {}]}}
+protocol: {{k: 1, max_compromised: 1}}
+network: {{queue_delay_ms: 0, batch_ms: 20}}
+traffic: {{pps_per_router: 0, streams: [{}]}}
+events: [{{at_s: 1, crash: [z], for_s: 1}}])";
+  Simulation run(scenario::parse_scenario(fmt::format(kScenario, routers, links, streams)));
+  run.run_until(4s);
+  const Counters& counts = run.router("z")->counts();
+  EXPECT_GT(counts.packets_delivered, 0);
+  EXPECT_EQ(counts.drops[static_cast<size_t>(Drop::kUnknownIngress)], 0);
+}
+
 // The control plane of a, which sends to z, is late from second 1 on.
 class AWorkerWithoutALease : public testing::Test {
  protected:

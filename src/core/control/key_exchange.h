@@ -12,24 +12,20 @@ class KeyExchange final : public boundary::KeyEvents {
   KeyExchange(const KeyExchange&) = delete;
 
   // Agrees on a few keys ahead of their first packet. Left to the packets, a large mesh's key exchanges all fall into
-  // one turn, which is then long enough to look like a failure. A worker that runs apart cannot wait for a key, and
-  // what it counts without one is never compared. So it gets every router's.
+  // one turn, which is then long enough to look like a failure. But a worker that runs apart cannot wait for a key: it
+  // drops that router's packets, and what it counts is never compared. So it gets every router's, and at once.
   void poll() {
     const bool is_for_all = context_.counts.is_apart();
     if (!is_for_all && !context_.self.certificate.has_prefixes) return;
     const routing::Map& map = context_.topology;
     if (std::exchange(certificates_seen_, map.certificates_seen()) != map.certificates_seen()) unprepared_ = map.size();
     const uint64_t enough = crypto::work().key_exchanges + kPreparedAtOnce;
-    for (size_t looked = 0; unprepared_ > 0 && looked < kLookedAtOnce && crypto::work().key_exchanges < enough;
-         ++looked, --unprepared_) {
+    for (size_t looked = 0; unprepared_ > 0; ++looked, --unprepared_) {
+      if (!is_for_all && (looked == kLookedAtOnce || crypto::work().key_exchanges >= enough)) return;
       next_ = next_ + 1 < map.size() ? next_ + 1 : 0;
       const wire::Certificate* certificate = map.certificate(wire::router_id(next_));
       if (certificate && (is_for_all || certificate->has_prefixes)) on({*certificate});
     }
-  }
-  // Out of turn.
-  void prepare(RouterId router) {
-    if (const wire::Certificate* certificate = context_.topology.certificate(router)) on({*certificate});
   }
 
  private:

@@ -72,10 +72,8 @@ void Supervisor::send_sampling() {
   send(sampling_);
 }
 
-// The worker takes an answer to be of the revision that it has last been sent. The packets that it has held for
-// this one leave at once, and would be dropped without a key.
+// The worker takes an answer to be of the revision that it has last been sent.
 void Supervisor::send_routes(RouterId egress) {
-  if (forwarder_.is_apart()) auditor_.key_exchange.prepare(egress);
   publish();
   boundary::SetRoutes routes = steering_.routes_to(egress);
   reroute_.reroute(routes);
