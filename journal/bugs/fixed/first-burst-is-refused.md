@@ -21,9 +21,11 @@ It has perfect wires and no attacker, since a run with those takes another cours
 
 **Cost.** While the hold is full, the ingress's other customers wait for one turn of the control plane, and lose packets if 4,096 come in that time. With the planes together, the records of 60 random scenarios are the same as before.
 
-The packet's path is no slower. Two routers on three cores of a busy EPYC host, built without the profile, carried 200,000 packets/s of 200 bytes. Old and new ran in turn, three times. This is the CPU time for each packet, in ns, with the kernel's:
+No slowing of the packet's path could be measured. Two routers on three cores of a busy EPYC host, built without the profile, carried 200,000 packets/s of 200 bytes. Old and new ran in turn, three times. This is the CPU time for each packet, in ns, with the kernel's:
 
 | | ingress, before | after | egress, before | after |
 |---|---|---|---|---|
 | one thread | 2,437 to 2,585 | 2,350 to 2,460 | 4,856 to 4,991 | 4,944 to 4,988 |
 | with a control thread | 2,364 to 2,576 | 2,248 to 2,478 | 5,812 to 5,978 | 4,223 to 5,702 |
+
+`bench_relay router --sizes 64 --pairs 1`, run likewise, gave 1.84, 1.93 and 2.49 million packets/s before, and 1.90, 1.98 and 2.05 after. The relay was busy only half of the time, and the host's noise would hide a change of a few percent.
