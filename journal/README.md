@@ -213,6 +213,7 @@ Speed: [where-the-time-goes](runs/where-the-time-goes.md), [collapse](decisions/
 | [last-check-0.4.0-outside.md](runs/last-check-0.4.0-outside.md) | What 0.4.0 promises anew, the control thread and the upgrade, checked from outside | A record of 3bd4ff5f and 2f5810f5 |
 | [last-check-0.4.0-speed.md](runs/last-check-0.4.0-speed.md) | 640 processes and one router's rate, in turn with three earlier commits | Measurements of 3bd4ff5f. Four of Harrowgate's six targets are met on every seed, and its limit on outages on one |
 | [last-check-0.4.0-promises.md](runs/last-check-0.4.0-promises.md) | `promise-check` three times, 5,380 random scenarios and the testers' scripts, after the last fixes of 0.4.0 | A record of 2f5810f5. Rows 4 and 98 are not traced |
+| [half-0.4.0.md](runs/half-0.4.0.md) | Traffic, a conviction and copies in a mesh that is half release 0.4.0 | A record of f4bf300f |
 | [last-check-0.3.0-speed.md](runs/last-check-0.3.0-speed.md) | 640 processes and one router's transit, before and after the fixes of 0.3.0 | Measurements. The 640 are slower, and the cause is not known |
 | [last-check-0.3.0-promises.md](runs/last-check-0.3.0-promises.md) | The promises, checked from outside after the last fixes of 0.3.0 | A record of 529ba299 |
 | [manual.md](decisions/manual.md) | One page of 118 KB becomes a design, a protocol and a policy | Stands |
