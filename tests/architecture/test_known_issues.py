@@ -14,6 +14,16 @@ UNTESTED: dict[str, str] = {
     "newer-frr-sees-the-discard-routes": "it takes FRR 10.2 or later, which Debian 12 lacks",
     "newest-frr-forgets-the-meshs-routes": "it takes FRR 10.7, which Debian 12 lacks",
     "slow-hosts-collapse": "it takes 448 routers and 16 quiet cores",
+    "proof-loop": "it takes a build with other options, and has not been repeated",
+    "crash-is-lossy": "the simulated runs that were made to show it did not",
+    "long-answer-passes-off": "no rig has f liars that relay queries, in a mesh whose quorum is over 2f + 1",
+    "false-cut-off-warning": "no rig can hold a router in the moment before its map is back",
+    "whatif-far-off": "it is a rate over many drains of a lab on quiet cores, which `bench/whatif.py` measures",
+    "egress-sheds-at-peak": "it takes peak load on ten quiet cores, where row 62 of `promise-check` looks for it",
+    "holds-have-no-bound": "it is a time on real threads, which belongs in a benchmark",
+    "failover-slower": "it is a time on real routers, which row 98 of `promise-check` measures on quiet cores",
+    "way-back-blocks-ipv6": "it takes the programs of 0.3.0, which the suite does not build",
+    "harrowgate-control-share": "it takes all 640 routers, which are a benchmark",
 }
 
 

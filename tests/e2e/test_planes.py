@@ -6,6 +6,7 @@ import socket
 from pathlib import Path
 
 import pytest
+from known_bug import known_bug
 from namespaces import eventually, needs_root
 from plain_mesh import Mesh, Stream
 from test_threads import Transfer
@@ -67,6 +68,25 @@ def test_control_takes_no_core_from_the_threads_that_carry_packets(tmp_path, thr
         finally:
             os.sched_setaffinity(0, all_cores)
         assert len(control_threads(mesh["a"])) == threads
+
+
+@needs_root
+@needs_a_spare_core
+def test_a_reload_that_gives_every_core_to_packets_ends_the_control_thread(tmp_path):
+    all_cores = os.sched_getaffinity(0)
+    os.sched_setaffinity(0, sorted(all_cores)[-3:])
+    try:
+        with Mesh(tmp_path, {"a-z": 1}, threads=2, min_threads=1) as mesh:
+            mesh.start()
+            assert control_threads(mesh["a"])
+            mesh.description["settings"]["threads"] = 3
+            mesh.keygen()
+            assert mesh["a"].ask("reload") == {}
+            kept = control_threads(mesh["a"])
+    finally:
+        os.sched_setaffinity(0, all_cores)
+    with known_bug("reload-keeps-the-thread"):
+        assert kept == []
 
 
 @needs_root

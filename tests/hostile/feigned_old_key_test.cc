@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "hostile/yard.h"
+#include "known_bug.h"
 
 namespace tallymesh::feigned_old_key {
 namespace {
@@ -39,6 +40,17 @@ TEST(ARouterThatFeignsAnOldKey, HoldsUpThoseBehindItOnlyUntilItIsConvicted) {
   yard.run(30s);
   EXPECT_EQ(yard.running("gh"), "gh");
   for (const char name : {'g', 'h'}) EXPECT_GT(yard[name].seals, 0) << name;
+}
+
+TEST(ARouterThatFeignsAnOldKey, StopsNoSealsByItsBareWord) {
+  Yard yard("ab bc cd de ea ac ef fg gh hf");
+  yard['f'].lies.add_refused(number(Yard::id_of('e')));
+  yard['f'].lies.set_may_have_old_key(true);
+  yard.start("f");
+  yard.run(15s);
+  yard['g'].seals = 0;
+  yard.run(60s);
+  known_bug("old-key-claim", [&] { EXPECT_GT(yard['g'].seals, 0); });
 }
 
 }  // namespace

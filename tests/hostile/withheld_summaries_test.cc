@@ -86,5 +86,10 @@ TEST(TwoDroppersThatClaimABacklogBetweenThem, AreExcludedIfTheirVictimHasAGuaran
             kMinute);
 }
 
+TEST(TwoDroppersThatClaimABacklogBetweenThem, AreExcludedOnAnIdleLinkThoughTheySayCongested) {
+  const double time = time_to_exclude_withholders({.mbps = 0.1, .droppers = {"d", "e"}, .claims_backlogs = true});
+  known_bug("forged-backlog", [&] { EXPECT_LT(time, kMinute); });
+}
+
 }  // namespace
 }  // namespace tallymesh::attack

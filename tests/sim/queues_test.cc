@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
+#include "known_bug.h"
 #include "sim/fuzz.h"
 #include "sim/simulation.h"
 
@@ -25,6 +26,9 @@ struct LateControlPlane {
   Duration late_for;  // from second 5 on
   Duration every = 1h;
   bool pauses_whole = false;  // in place of that
+  RouterId late{1};           // m
+  int pps = 500;
+  int stop_s = 70;
 
   scenario::Records play() const {
     std::string events;
@@ -38,12 +42,14 @@ topology:
           {{ends: [a, n], cost: 2, delay_ms: 2}}, {{ends: [n, z], cost: 2, delay_ms: 2}}]
 protocol: {{k: 1, max_compromised: 1}}
 network: {{queue_delay_ms: 0}}
-traffic: {{pps_per_router: 0, streams: [{{name: s, from: a, to: z, pps: 500, size: 500}}]}}
+traffic: {{pps_per_router: 0, streams: [{{name: s, from: a, to: z, pps: {}, size: 500, stop_s: {}}}]}}
 events: [{}])";
     const auto is_hung = [this](RouterId router, Duration now) {
-      return !pauses_whole && router == RouterId{1} && now >= 5s && (now - 5s) % every < late_for;
+      return !pauses_whole && router == late && now >= 5s && (now - 5s) % every < late_for;
     };
-    return Simulation(scenario::parse_scenario(fmt::format(kScenario, events)), {.is_control_hung = is_hung}).finish();
+    return Simulation(scenario::parse_scenario(fmt::format(kScenario, pps, stop_s, events)),
+                      {.is_control_hung = is_hung})
+        .finish();
   }
 };
 
@@ -76,6 +82,14 @@ TEST(ALateControlPlane, WithinItsLeaseCostsNoPacketAndNoSilence) {
   EXPECT_EQ(packets_lost(records), 0);
   EXPECT_EQ(records.statuses.at("a").counters().silences(), 0);
   EXPECT_THAT(logged(records, "excluded"), testing::IsEmpty());
+}
+
+TEST(ALateControlPlane, CostsABusyIngressNoMoreThanATransitRouter) {
+  LateControlPlane mostly_late{.late_for = 175ms, .every = 200ms, .pps = 10000, .stop_s = 12};
+  ASSERT_EQ(packets_lost(mostly_late.play()), 0);
+  mostly_late.late = RouterId{0};
+  const uint64_t lost = packets_lost(mostly_late.play());
+  known_bug("control-stall-sheds", [&] { EXPECT_EQ(lost, 0); });
 }
 
 TEST(ALateControlPlane, CostsNoLinkThatAsLateARouterKeeps) {

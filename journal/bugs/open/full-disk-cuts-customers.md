@@ -1,7 +1,7 @@
 # full-disk-cuts-customers: a full disk at an edge cut off its customers
 
 **State:** partly fixed; the rest was tried and failed.
-**Known issue:** A link that goes down while a router's disk is full stays down until there is room, which can cut off that router's customers.
+**Known issue:** While a router's disk is full, any verdict in the mesh takes its links down. A link that goes down then stays down until there is room, which can cut off that router's customers.
 
 **How it showed.** [The journal](../../decisions/ordinary-hosts.md#disks) admitted it, and a second reader of the promises listed it. In the simulator an ingress's disk was full for 25 s, and its stream lost 93% in that time. There was no verdict.
 

@@ -1,0 +1,12 @@
+# false-cut-off-warning: a router that is just back can be called cut off, beside a right answer
+
+**State:** not reached.
+**Known issue:** A command that asks a router just after its return can warn that it is cut off from most of the mesh, though the answer is right and its status is 0.
+
+**How it showed.** [A tester's runs](../../runs/runs-seals-and-answers.md) had that in 69 of 936 answers.
+
+**Cause.** `Coverage` goes by the status that it read first, before the router's map had come back. The signatures came later.
+
+**To try.** Leave the warning out for a router through which a quorum has signed.
+
+**Test.** None: the question must come in the moment before a router's map is back, and no rig can hold it there.
