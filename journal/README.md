@@ -210,6 +210,7 @@ Speed: [where-the-time-goes](runs/where-the-time-goes.md), [collapse](decisions/
 | [testers-of-planes.md](runs/testers-of-planes.md) | A test of the store's journal, the ledger's fetch, probes and forecasts on real routers | A record |
 | [testers-of-speed.md](runs/testers-of-speed.md) | A test of the quicker paths on real routers: two finds beside FRR, and no false blame | A record |
 | [second-reading-speed.md](runs/second-reading-speed.md) | A second reading of the quicker hashes, tables and cures, and of the tests that they edited | A record |
+| [slow-hosts-0.4.0.md](runs/slow-hosts-0.4.0.md) | 640 processes on 40 machines, and beside hosts that lose half of their time | A tester's measurements of f5a8072e. A few slow hosts bring the mesh down |
 | [last-check-0.4.0-outside.md](runs/last-check-0.4.0-outside.md) | What 0.4.0 promises anew, the control thread and the upgrade, checked from outside | A record of 3bd4ff5f and 2f5810f5 |
 | [last-check-0.4.0-speed.md](runs/last-check-0.4.0-speed.md) | 640 processes and one router's rate, in turn with three earlier commits | Measurements of 3bd4ff5f. Four of Harrowgate's six targets are met on every seed, and its limit on outages on one |
 | [last-check-0.4.0-promises.md](runs/last-check-0.4.0-promises.md) | `promise-check` three times, 5,380 random scenarios and the testers' scripts, after the last fixes of 0.4.0 | A record of 2f5810f5. Rows 4 and 98 are not traced |

@@ -115,6 +115,7 @@ std::shared_ptr<Target> add_target(CLI::App& command) {
 std::shared_ptr<Target> add_target_to_change(CLI::App& command) {
   auto target = add_target(command);
   target->changes_routers = true;
+  command.get_option("--mesh")->description("Refused: a NOC can change nothing, so use a router's own socket");
   return target;
 }
 
