@@ -1,7 +1,7 @@
 # 0.4.0 on slow hosts
 
 A tester ran f5a8072e as 640 processes. No run blamed a correct router, or disputed an epoch. The lab's routers have a `batch_ms`, which turns `slow_down` off, and no control thread. So these runs do not show what routers with default settings do.
-The bug is [collapse-at-640](../bugs/open/collapse-at-640.md).
+The bugs are [slow-hosts-collapse](../bugs/open/slow-hosts-collapse.md) and [collapse-at-640](../bugs/open/collapse-at-640.md).
 
 ## On 40 machines
 

@@ -149,5 +149,5 @@ def test_a_segment_gets_no_verdict_half_a_minute_after_its_link_last_failed(tmp_
     cuts = [{"at_s": at_s, "cut": [["a", "b"]], "for_s": 1} for at_s in (5, 17, 29, 41)]
     verdicts = Run(line("abc", cuts, 100, delay_ms=2), tmp_path).seconds("c", "excluded")
     assert min(verdicts) < 42
-    with known_bug("stale-verdict"):
+    with known_bug("verdicts-come-back"):
         assert max(verdicts) < 42 + 25

@@ -46,7 +46,7 @@ TEST(AWiderDetour, EndsWhenNewCostsTakeTheUsualRouteOffTheDrain) {
   advertise(topology, clock.now(), 50);
   clock.advance(clock.now() + 1min);
   ASSERT_EQ(RouteTable(kIngress, clock, counters, topology, excluded).wider_detour(kEgress), std::nullopt);
-  known_bug("stale-usual-routes", [&] { EXPECT_EQ(table.wider_detour(kEgress), std::nullopt); });
+  known_bug("old-drain-keeps-detours-thin", [&] { EXPECT_EQ(table.wider_detour(kEgress), std::nullopt); });
 }
 
 }  // namespace
