@@ -22,6 +22,9 @@ struct FuzzArguments {
   // Runs of 240 s with up to 24 faults, in which all blame is wrong: 2,000 are about 1,070 router-hours. Off, because
   // they try no attacker. Turn it on to test promises 1 and 5. See journal/decisions/random-simulation.md.
   bool no_attack = false;
+  // Attackers on the victim's detours, with no fault: they show in 1 run of 7 what the others showed in 1 of 3,850.
+  // Off, because they try no fault. Turn it on after a change to steering. See journal/decisions/stretches.md.
+  bool plain = false;
   // Gives every failure of a campaign, and so a rate; the gain was not measured. Off, because one is enough to work on.
   // Turn it on to compare two versions, as in journal/decisions/random-simulation.md.
   bool keep_going = false;
@@ -77,6 +80,7 @@ void report_failure(const sim::Trial& trial, const std::filesystem::path& folder
 int fuzz(FuzzArguments arguments) {
   sim::Campaign& campaign = arguments.campaign;
   if (arguments.no_attack) campaign.mode = sim::Mode::kSoak;
+  if (arguments.plain) campaign.mode = sim::Mode::kPlain;
   if (arguments.print) {
     fmt::print("{}", to_yaml(sim::random_scenario(campaign.first_seed, campaign.mode)));
     return kSuccess;
@@ -107,6 +111,8 @@ void add_sim_fuzz_command(CLI::App& group, int& status) {
   command->add_option("--threads", campaign.threads, "How many to run at once")->check(CLI::Range(1, 1024));
   command->add_option("--out", arguments->out, "Write failing scenarios into this folder instead of printing them");
   command->add_flag("--no-attack", arguments->no_attack, "Longer runs with faults only, in which all blame is wrong");
+  command->add_flag("--plain", arguments->plain, "Attackers on the victim's detours, and no fault")
+      ->excludes("--no-attack");
   command->add_flag("--twice", campaign.twice, "Run each scenario again, and fail if its records differ");
   command->add_flag("--digests", campaign.digests, "Print a digest of each run's records, to compare two programs");
   command

@@ -9,6 +9,7 @@ namespace tallymesh::sim {
 enum class Mode {
   kAttacks,  // most scenarios have attackers
   kSoak,     // none has, and they run longer
+  kPlain,    // as in plain_attacks.h
 };
 
 scenario::Scenario random_scenario(uint64_t seed, Mode mode);

@@ -180,6 +180,47 @@ TEST_F(TheTracesOfAnInvestigation, ReachARouteThoughAnotherKeepsLosingMore) {
   EXPECT_THAT(egresses_, testing::Contains(5));
 }
 
+TEST_F(AnInvestigation, CopiesTheLatestVictimHoweverManyWentBefore) {
+  for (size_t old = 0; old < limits::kMostVictims; ++old) damage(5, Kind::kAltered, {CustomerId(100 + old)});
+  chain_.wait(1min);
+  const Instant harmed = chain_.clock.now();
+  damage(2, Kind::kDropped, {.customer = CustomerId{7}, .length = 900});
+  chain_.wait(1s);
+  EXPECT_EQ(suspicions_.back().when, harmed);
+  const auto copies = chain_[0].auditor.copy_tester.copies(RouterId{5}, CustomerId{7}, 40);
+  EXPECT_EQ(copies.length, 900);
+}
+
+// The same accusation of c and d, by c's second generation.
+pb::Record by_a_new_key(pb::Record record) {
+  pb::Accusation& proof = *record.mutable_accusation();
+  auto passed = wire::peek<pb::Statement>(proof.statements(0)).value();
+  auto denied = wire::peek<pb::Statement>(proof.statements(1)).value();
+  passed.set_generation(2);
+  *proof.mutable_statements(0) = wire::sign(passed, verdict::key_of(2));
+  denied.set_after(wire::digest_of(proof.statements(0)));
+  *proof.mutable_statements(1) = wire::sign(denied, verdict::key_of(3));
+  *proof.mutable_certificates(0) = verdict::certificate_of(2, 2);
+  return record;
+}
+
+// The report of a forged packet comes just before the accusation, and the route carries nothing after that.
+TEST_F(AnInvestigation, SuspectsALiarAgainAfterItsPardon) {
+  verdict::Ledger& ledger = chain_[0].ledger;
+  const auto strike = [&](const pb::Record& accusation) {
+    damage(5, Kind::kAltered);
+    ASSERT_EQ(ledger.submit(accusation, RouterId{1}), std::nullopt);
+    chain_.wait(Chain::kStep);
+    investigation_.on_excluded(ledger.excluded().all().at("accused:c:d"));
+    EXPECT_THAT(suspects(), testing::Contains(RouterId{2}));
+  };
+  strike(verdict::accusation(2, 3));
+  ASSERT_EQ(ledger.submit(verdict::pardon(2), RouterId{1}), std::nullopt);
+  chain_.wait(10s);
+  ASSERT_FALSE(ledger.excluded().bars(chain_.whole()));
+  strike(by_a_new_key(verdict::accusation(2, 3, verdict::kNow + 14)));
+}
+
 // Two routers drew it at once, in different seconds, and the start found the later one first.
 TEST_F(AnInvestigation, IsResumedFromTheEarliestAccusationOfALink) {
   verdict::Ledger& ledger = chain_[0].ledger;

@@ -59,6 +59,8 @@ std::vector<std::string> listed(std::string ExpectedFailure::*field) {
 
 scenario::Scenario scenario_named(const std::string& name) {
   std::smatch random;
+  if (std::regex_match(name, random, std::regex(R"(plain-(\d+))")))
+    return random_scenario(std::stoull(random[1]), Mode::kPlain);
   if (std::regex_match(name, random, std::regex(R"((fuzz|soak)-(\d+))")))
     return random_scenario(std::stoull(random[2]), random[1] == "fuzz" ? Mode::kAttacks : Mode::kSoak);
   return scenario::load_scenario(std::string(kSimTests) + (name.starts_with("open/") ? "" : "regressions/") + name +

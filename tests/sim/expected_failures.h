@@ -22,7 +22,7 @@ std::vector<ExpectedFailure> expected_failures_where(std::string ExpectedFailure
 // Each once, in order.
 std::vector<std::string> listed(std::string ExpectedFailure::*field);
 
-// fuzz-N, soak-N, a file of regressions/, or open/NAME.
+// fuzz-N, soak-N, plain-N, a file of regressions/, or open/NAME.
 scenario::Scenario scenario_named(const std::string& name);
 
 std::string check_of(const std::string& violation);

@@ -34,6 +34,8 @@ TEST_P(Batch, OfRandomScenariosWithAttackersBreaksNoPromise) { try_seeds(96, Mod
 
 TEST_P(Batch, OfRandomScenariosWithoutAttackersBlamesNoOne) { try_seeds(24, Mode::kSoak); }
 
+TEST_P(Batch, OfPlainAttacksKeepsNoVictim) { try_seeds(96, Mode::kPlain); }
+
 // Whole scenarios are kept, because a seed means something else once the generator changes.
 TEST_P(Batch, OfTheScenariosThatEverFailedNowHolds) {
   const std::filesystem::directory_iterator folder(kFolder / "regressions");

@@ -104,6 +104,7 @@ void HarmStore::add_suspicions(pb::Book& book) const {
     pb::Book::Suspicion& suspicion = *book.add_suspicions();
     for (const RouterId router : incident.route) suspicion.add_route(number(router));
     for (const RouterId router : incident.suspects) suspicion.add_suspects(number(router));
+    if (incident.hop) suspicion.set_hop(*incident.hop);
     suspicion.set_second(second_of(context_.clock, incident.when));
   }
 }
@@ -131,6 +132,7 @@ bool HarmStore::recall(const pb::Book::Suspicion& suspicion) {
   audit::Incident incident{.why = "it met trouble there before this router restarted", .when = clock.now() - age};
   incident.route = wire::route_of(suspicion.route());
   for (const uint32_t id : suspicion.suspects()) incident.suspects.push_back(wire::router_id(id));
+  if (suspicion.has_hop()) incident.hop = suspicion.hop();
   if (incident.route.front() == context_.self.id()) steering_.recall(incident);
   return true;
 }

@@ -96,6 +96,17 @@ bool Planner::is_as_safe(const Route& route, const Route& other) {
   return table_.common().of(route) <= table_.common().of(other) && risk(route) <= risk(other);
 }
 
+bool Planner::works(const Bucket& bucket) const {
+  return bucket.bps > 0 && bucket.pressure(clock_.now()) < limits::kWorkingLoss &&
+         routing::is_up(table_.topology(), bucket.route) &&
+         !suspects_.is_spoilt(bucket.route, clock_.now() - limits::kRunIdle);
+}
+
+bool Planner::is_a_gamble(const Route& route, const Bucket& bucket) {
+  const auto last_resorts = [&](const Route& one) { return table_.common().of(one) / routing::kDrained; };
+  return suspects_.adds_any(route, bucket.route) && works(bucket) && last_resorts(bucket.route) <= last_resorts(route);
+}
+
 void Planner::begin_shunning() {
   unshunned_.reset();
   ways_out_.clear();
@@ -175,7 +186,7 @@ bool Planner::needs_another_tree(const Bucket& bucket) const {
 // Nothing moves to a route that cannot carry it. The primary route is better unless it is costlier: the mesh returns to
 // rest.
 bool Planner::is_better(const Route& route, const Bucket& bucket, const Route& primary) {
-  if (route == bucket.route) return false;
+  if (route == bucket.route || is_a_gamble(route, bucket)) return false;
   const double loss = std::max(bucket.loss.lasting(clock_.now()), bucket.pressure(clock_.now()));
   const double overflow = prices_.overflow(route, bucket.bps, bucket.route);
   const routing::Penalty present_risk = risk(bucket.route);

@@ -34,6 +34,11 @@ class Planner {
   routing::Penalty public_risk(const Route& route) { return table_.common().of(route) / routing::kShared; }
   // By risk, and by what is `unstable`.
   bool is_as_safe(const Route& route, const Route& other);
+  // Whether it carries traffic, which loses little and has lately met no trouble there.
+  bool works(const Bucket& bucket) const;
+  // Whether the bucket would leave a way that works for one with another suspect. However few those are, one may be the
+  // culprit.
+  bool is_a_gamble(const Route& route, const Bucket& bucket);
 
   // Once a second, before way_out().
   void begin_shunning();

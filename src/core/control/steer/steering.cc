@@ -77,6 +77,7 @@ std::vector<Route> Steering::check_routes(RouterId egress, Destination& destinat
   const routing::Topology& topology = table_.topology();
   Buckets& buckets = destination.buckets;
   for (const Bucket& bucket : buckets) check_for_relapse(bucket);
+  if (suspects_.has_any(egress)) suspects_.guess(egress, table_, unharmed_routers(buckets));
   const Route old_primary = destination.primary_of(0);
   const auto is_down = [&](const Route& primary) { return !routing::is_up(topology, primary); };
   if (std::ranges::any_of(destination.primaries.all(), is_down)) destination.primary_failed = clock_.now();
@@ -107,6 +108,11 @@ std::vector<Route> Steering::check_routes(RouterId egress, Destination& destinat
 // such changes at will.
 bool Steering::may_stay(Bucket& bucket, const Route& primary, bool has_healed) {
   if (primary.empty() || bucket.route == primary || !routing::is_up(table_.topology(), bucket.route)) return false;
+  if (planner_.is_a_gamble(primary, bucket)) {
+    if (!std::exchange(bucket.is_away, true)) bucket.why = "the usual route has a suspect, and this one works";
+    bucket.is_at_risk = false;
+    return true;
+  }
   if (shunned_.is_worse(primary, bucket.route) && planner_.is_as_safe(bucket.route, primary)) {
     if (!std::exchange(bucket.is_away, true)) bucket.why = kShuns;
   } else if (has_healed && probes_first(primary, bucket)) {
@@ -309,6 +315,7 @@ bool Steering::is_swamped(const Bucket& bucket, double overflow) const {
 void Steering::sweep() {
   prices_.forget_stale();
   forget_old_victims();
+  leave_last_resorts();
   surveyed_routers_ = 0;
 }
 

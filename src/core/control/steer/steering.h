@@ -171,6 +171,9 @@ class Steering final : public count::Observer, public audit::Investigation::List
   // In ways_back.cc.
   bool may_be_the_victim(RouterId egress, CustomerId customer) const;
   void suspect(const audit::Incident& incident);
+  std::set<RouterId> unharmed_routers(const Buckets& buckets) const;
+  bool may_leave_last_resort(const Bucket& bucket);
+  void leave_last_resorts();
   std::set<RouterId> unacquitted(RouterId egress);
   bool may_try(RouterId egress, RouterId router) const;
   bool has_any_to_try(RouterId egress);

@@ -38,6 +38,28 @@ void Steering::suspect(const audit::Incident& incident) {
     acquittals_.put_off(route.back(), router, suspects_.paused_until(route.back(), router));
 }
 
+std::set<RouterId> Steering::unharmed_routers(const Buckets& buckets) const {
+  std::set<RouterId> routers;
+  for (const Bucket& bucket : buckets) {
+    if (planner_.works(bucket)) routers.insert(suspectable(bucket.route).begin(), suspectable(bucket.route).end());
+  }
+  return routers;
+}
+
+// Trouble that has gone on outweighs a drain, or another router's word, until copies show that it is over.
+bool Steering::may_leave_last_resort(const Bucket& bucket) {
+  return bucket.bps > 0 && !bucket.route.empty() && suspects_.is_quiet(bucket.route.back(), clock_.now()) &&
+         table_.common().of(bucket.route) >= routing::kDrained;
+}
+
+void Steering::leave_last_resorts() {
+  for (const Destination& known : destinations_) {
+    for (const Bucket& bucket : known.buckets) {
+      if (may_leave_last_resort(bucket)) try_suspects(bucket);
+    }
+  }
+}
+
 // The routers that traffic to that egress keeps off for what this ingress has seen itself.
 std::set<RouterId> Steering::unacquitted(RouterId egress) {
   std::set<RouterId> routers = suspects_.of(egress);
@@ -73,7 +95,8 @@ void Steering::try_suspects(const Bucket& bucket) {
   const RouterId egress = bucket.route.back();
   const double loss = std::max(bucket.loss.lasting(clock_.now()), bucket.pressure(clock_.now()));
   const auto is_suspect = [&](RouterId router) { return suspects_.holds(egress, router); };
-  if (loss < limits::kWorkingLoss && std::ranges::none_of(bucket.route, is_suspect)) return;
+  if (loss < limits::kWorkingLoss && std::ranges::none_of(bucket.route, is_suspect) && !may_leave_last_resort(bucket))
+    return;
   if (!has_any_to_try(egress) || !acquittals_.may_begin(egress)) return;
   const routing::Avoid avoid = avoid_in_trial(bucket);
   const Route route = planner_.cheapest(avoid, bucket);
