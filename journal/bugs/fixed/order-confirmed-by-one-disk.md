@@ -14,4 +14,4 @@
 
 **Test.** The first six in `test_roster.py` try each of these commands against each state of a router.
 
-**Cost.** One poll of the mesh. At one socket, on three busy cores, `avoid` took a median of 0.06 s before and 0.08 s now with 7 routers, and 0.05 s and 0.12 s with 70 (seven runs each, alternately). It was not timed at 640. Routers of 0.4.0 cannot sign for an order, so they are named unless they took it themselves, and the status is 3 while they are most of the mesh. So it is in a mesh that waits for `tally resume`.
+**Cost.** One poll of the mesh. At one socket, on three busy cores, `avoid` took a median of 0.06 s before and 0.08 s now with 7 routers, and 0.05 s and 0.12 s with 70 (seven runs each, alternately). It was not timed at 640. A router sends two such polls a second, after a burst of eight. So 40 orders in a row take 16 s, and 3 s if seven are given at once, as those share a poll. Routers of 0.4.0 cannot sign for an order, so they are named unless they took it themselves, and the status is 3 while they are most of the mesh. So it is in a mesh that waits for `tally resume`.
