@@ -1,6 +1,8 @@
 // `tally whatif`: which links would overflow, and who would lose, if routers or links were convicted, drained or lost.
 #include <fmt/format.h>
 
+#include <mutex>
+
 #include "cli/commands.h"
 #include "cli/incident/story.h"
 #include "cli/output.h"
@@ -53,6 +55,13 @@ Json row_of(const Outlook::Loss& loss, const whatif::Network& network) {
 
 bool is_raised(const Outlook::Load& load) { return std::max(load.at_first_bps, load.then_bps) > 1.001 * load.now_bps; }
 
+// The ends of the links that would carry more, and of which nothing is known.
+void add_unheard_ends(const Outlook& outlook, std::set<RouterId>& ends) {
+  for (const Outlook::Load& load : outlook.loads) {
+    if (!load.link.is_heard && is_raised(load)) ends.insert({load.link.from, load.link.to});
+  }
+}
+
 Json summary_of(const Outlook& outlook) {
   return {{"has_room", outlook.has_room()},
           {"moved_mbps", in_mbps(outlook.moved_bps)},
@@ -72,15 +81,17 @@ void print_first_rows(Table table) {
 std::string conclusion_of(const Outlook& outlook, bool is_complete) {
   const std::string moved = fmt::format("{:.1f} Mbit/s would move.", in_mbps(outlook.moved_bps));
   if (!outlook.has_room()) return fmt::format("{} No room: {:.1f} Mbit/s lost.", moved, in_mbps(outlook.lost_bps()));
-  const std::string room = is_complete ? " There is room" : " There is room for the traffic of the routers heard";
+  const std::string room =
+      is_complete ? " There is room" : " There is room for the traffic and on the links of the routers heard";
   if (outlook.lost_at_first_bps == 0) return moved + room + ".";
   return fmt::format("{}{}, but {:.1f} Mbit/s is lost until steering has spread the load.", moved, room,
                      in_mbps(outlook.lost_at_first_bps));
 }
 
 Reply outlook_on(const std::vector<Change>& changes, const whatif::Forecaster& forecaster,
-                 const whatif::Network& network) {
+                 const whatif::Network& network, std::set<RouterId>& unheard) {
   const Outlook outlook = forecaster.of(changes);
+  add_unheard_ends(outlook, unheard);
   Json answer = summary_of(outlook);
   answer["links"] = answer["losses"] = Json::array();
   Table raised{.columns = {"from", "to", "now_percent", "at_first_percent", "then_percent", "then_mbps"}};
@@ -112,11 +123,16 @@ Json rank_row(RouterId router, const Outlook& outlook, const whatif::Network& ne
   return row;
 }
 
-Reply ranking_of(Change::Kind kind, const whatif::Forecaster& forecaster, const whatif::Network& network) {
+Reply ranking_of(Change::Kind kind, const whatif::Forecaster& forecaster, const whatif::Network& network,
+                 std::set<RouterId>& unheard) {
+  std::mutex mutex;
   const std::vector<RouterId> routers = network.routers();
   std::vector<Json> rows(routers.size());
   in_parallel(routers.size(), std::thread::hardware_concurrency(), [&](size_t at) {
-    rows[at] = rank_row(routers[at], forecaster.of(std::array{Change{kind, {routers[at]}}}), network);
+    const Outlook outlook = forecaster.of(std::array{Change{kind, {routers[at]}}});
+    rows[at] = rank_row(routers[at], outlook, network);
+    const std::scoped_lock lock(mutex);
+    add_unheard_ends(outlook, unheard);
   });
   std::ranges::stable_sort(rows, std::greater(), [](const Json& row) {
     return std::array<double, 3>{row.at("lost_mbps"), row.at("lost_at_first_mbps"), row.at("moved_mbps")};
@@ -128,7 +144,7 @@ Reply ranking_of(Change::Kind kind, const whatif::Forecaster& forecaster, const 
          .rows = rows});
     print_line(fmt::format("There is room to {} {} of the {} routers, one at a time{}.",
                            kChangeWords.at(static_cast<size_t>(kind)), std::ssize(rows) - lacking, rows.size(),
-                           is_complete ? "" : ", for the traffic of the routers heard"));
+                           is_complete ? "" : ", for the traffic and on the links of the routers heard"));
   };
   return {.json = {{"has_room", lacking == 0}, {"routers", rows}}, .print = print, .is_no = lacking > 0};
 }
@@ -147,19 +163,20 @@ Json ask_for_traffic(const incident::Contact& router) {
 }
 
 // Only an edge sends anything, and only it knows what.
-size_t edges_not_heard(const Heard& heard) {
+std::set<std::string> edges_not_heard(const Heard& heard) {
   std::set<std::string> edges;
   for (const pb::KnownRouter& router : heard.map.value().routers()) {
     if (!router.prefixes().empty()) edges.insert(router.name());
   }
   for (const auto& answer : heard.follow_ups) edges.erase(answer.router);
   for (const std::string& convict : heard.coverage.convicted()) edges.erase(convict);
-  return edges.size();
+  return edges;
 }
 
 // A link of unknown capacity never overflows in a forecast.
 void warn_of_unknown_capacities(const whatif::Network& network) {
-  const auto unknown = std::ranges::count(network.links(), 0.0, &whatif::Link::capacity_bps) / 2;
+  const auto unknown =
+      std::ranges::count_if(network.links(), [](const auto& one) { return one.is_heard && one.capacity_bps == 0; }) / 2;
   if (unknown > 0)
     print_warning(fmt::format("{} links have no capacity_mbps, and are taken to carry anything", unknown));
 }
@@ -167,7 +184,6 @@ void warn_of_unknown_capacities(const whatif::Network& network) {
 Reply what_if(const WhatIfRequest& request, Heard& heard) {
   whatif::Network network(heard.map.value(), heard.accounts);
   for (const auto& [router, reply] : heard.follow_ups) network.add_traffic(router, traffic_in(reply).value());
-  heard.coverage.add_unknown(edges_not_heard(heard));
   std::vector<Change> changes;
   for (size_t kind = 0; kind < kChangeWords.size(); ++kind) {
     for (const std::string& text : request.subjects.at(kind))
@@ -177,7 +193,15 @@ Reply what_if(const WhatIfRequest& request, Heard& heard) {
   if (network.flows().empty()) print_warning("the routers heard carry no customer's traffic now");
   const auto each = static_cast<Change::Kind>(std::ranges::find(kChangeWords, request.each) - kChangeWords.begin());
   const whatif::Forecaster forecaster(network, request.scale);
-  return changes.empty() ? ranking_of(each, forecaster, network) : outlook_on(changes, forecaster, network);
+  std::set<RouterId> ends;
+  Reply reply =
+      changes.empty() ? ranking_of(each, forecaster, network, ends) : outlook_on(changes, forecaster, network, ends);
+  std::set<std::string> unheard = edges_not_heard(heard);
+  for (const RouterId end : ends) unheard.insert(network.name_of(end));
+  if (!unheard.empty())
+    print_warning("the forecast needs the word of " + incident::in_words({unheard.begin(), unheard.end()}));
+  heard.coverage.add_unknown(unheard.size());
+  return reply;
 }
 
 }  // namespace

@@ -21,6 +21,8 @@ def test_the_tools_tell_of_an_attack_among_66_routers(tmp_path):
 
         lab.do({"attack": {"routers": ["b"], "action": "drop", "rate": 0.2, "customer": "acme", "cover": "none"}})
         wait_until(conviction)
+        assert {one["spread"] for one in ask("explain", "b")["verdicts"]} == {None}
+        assert "after the first" not in " ".join(tally("explain", "b", "--lab", lab.folder, check=False).stdout.split())
         wait_until(lambda: len(ask("show", "links").get("links", [])) == 68)
         wait_until(lambda: sum(row.get("excluded", 0) > 0 for row in ask("show", "status").get("status", [])) == 65)
         wait_until(lambda: {"router": "b", "state": "convicted"} in ask("show", "status").get("status", []))

@@ -189,3 +189,22 @@ def test_a_scenario_takes_a_mesh_file_as_its_topology(tmp_path: Path) -> None:
     assert '"a" -- "b"' in tally("topology", "export", file).stdout
     said = tally("sim", "run", file, "--out", tmp_path / "none", check=False)
     assert said.returncode == 2 and "this is a mesh file" in said.stderr
+
+
+def test_it_finds_no_room_on_a_link_that_it_has_not_heard_of(tmp_path: Path) -> None:
+    costs = {"ap": 1, "pz": 1, "as": 2, "sz": 2, "aq": 5, "qr": 5, "rz": 5}
+    topology = {"routers": [{"name": name, "customers": name in "az"} for name in "apqrsz"],
+                "links": [{"ends": list(ends), "cost": cost, "delay_ms": 2, "capacity_mbps": 4}
+                          for ends, cost in costs.items()]}
+    traffic = {"pps_per_router": 0, "streams": [{"name": "acme", "from": "a", "to": "z", "pps": 100}]}
+    file = scenario_file(tmp_path, topology=topology, traffic=traffic,
+                         protocol={"k": 2, "max_compromised": 1, "dead_time_ms": 2000})
+    with Lab(file, tmp_path / "lab") as lab:
+        def drain_p(*heard: str) -> list[str]:
+            return ["--drain", "p", *(f"--socket={lab.folder}/routers/{name}/control.sock" for name in heard)]
+
+        whatif_until(drain_p(*"apz"), lambda one: set(then(one)) == {"as", "sz"})
+        tally("drain", "s", "--link", "z", "--lab", lab.folder, check=False)
+        whatif_until(drain_p(*"apqz"), lambda one: set(then(one)) == {"aq", "qr", "rz"})
+        said = tally("whatif", *drain_p(*"apz"), check=False)
+        assert said.returncode == 3 and "the forecast needs the word of q and r" in said.stderr

@@ -170,8 +170,12 @@ std::vector<Story> incidents_in(const Accounts& accounts) {
   for (const Account& account : accounts.heard) add_reports(all, account, in_force);
   const size_t liars = accounts.most_liars();
   std::vector<Story> stories;
-  for (auto& [incident, reports] : all)
-    stories.emplace_back(story_of(incident.first, std::move(reports), liars)).keys = incident.second;
+  const bool is_spread_known = std::ranges::all_of(accounts.heard, &Account::is_on_panel);
+  for (auto& [incident, reports] : all) {
+    Story& story = stories.emplace_back(story_of(incident.first, std::move(reports), liars));
+    story.keys = incident.second;
+    story.is_spread_known = is_spread_known;
+  }
   return stories;
 }
 

@@ -68,6 +68,7 @@ void Network::add_links(const pb::Status& map, const incident::Accounts& account
     const auto found = neighbors.find({name_of(from), name_of(to)});
     return found == neighbors.end() ? pb::Neighbor::default_instance() : *found->second;
   };
+  const auto is_heard = [&](RouterId from, RouterId to) { return neighbors.contains({name_of(from), name_of(to)}); };
   for (const pb::KnownLink& link : map.links()) {
     const auto a = id_of(link.ends(0));
     const auto b = id_of(link.ends(1));
@@ -77,9 +78,10 @@ void Network::add_links(const pb::Status& map, const incident::Accounts& account
       Router& router = routers_.at(from);
       set_up(router.says, router.certificate->links.size(), link.is_up());
       router.certificate->links.push_back({to, std::clamp<uint32_t>(link.cost(), 1, UINT16_MAX), bps});
-      if (word_of(from, to).drained_here()) router.says.add_drained_links(number(to));
+      const bool is_drained = is_heard(from, to) ? word_of(from, to).drained_here() : word_of(to, from).drained();
+      if (is_drained) router.says.add_drained_links(number(to));
       positions_[{from, to}] = links_.size();
-      links_.push_back({from, to, static_cast<double>(bps)});
+      links_.push_back({from, to, static_cast<double>(bps), is_heard(from, to) || is_heard(to, from)});
     }
   }
 }

@@ -21,7 +21,8 @@ struct Change {
 struct Link {
   RouterId from;
   RouterId to;
-  double capacity_bps;  // 0 if it is not known to fill
+  double capacity_bps;   // 0 if it is not known to fill
+  bool is_heard = true;  // else neither end has told its capacity, or whether it is drained
 };
 
 struct Path {

@@ -25,7 +25,7 @@ function omissionsOf(view) {
 function lanesOf(view) {
   const verdictLane = verdict => ({
     kind: verdict.verdict, label: `${inForce(verdict) ? '' : 'was '}${verdict.verdict} ${nameOf(verdict.routers)}`, verdict: verdict.incident,
-    held: [verdict], bars: [{from: verdict.from, until: verdict.spread}],
+    held: [verdict], bars: [{from: verdict.from, until: verdict.spread ?? verdict.from}],
   });
   const ticks = (kind, label, spells) => spells.length ? [{kind, label, bars: spells.map(({from}) => ({from, until: from}))}] : [];
   const conditions = conditionLanes(view);
