@@ -17,7 +17,6 @@ UNTESTED: dict[str, str] = {
     "proof-loop": "it takes a build with other options, and has not been repeated",
     "crash-is-lossy": "the simulated runs that were made to show it did not",
     "long-answer-passes-off": "no rig has f liars that relay queries, in a mesh whose quorum is over 2f + 1",
-    "false-cut-off-warning": "no rig can hold a router in the moment before its map is back",
     "whatif-far-off": "it is a rate over many drains of a lab on quiet cores, which `bench/whatif.py` measures",
     "egress-sheds-at-peak": "it takes peak load on ten quiet cores, where row 62 of `promise-check` looks for it",
     "holds-have-no-bound": "it is a time on real threads, which belongs in a benchmark",

@@ -1,6 +1,7 @@
 """Routers and commands that take what they have not seen, or have left out, for absent."""
 import json
 from pathlib import Path
+from typing import Any
 
 from known_bug import known_bug
 from labs import Lab, rows, scenario_file, tally, wait_until
@@ -25,6 +26,35 @@ def test_explain_takes_no_made_up_link_to_an_unheard_router_for_full(mesh: Small
     wait_until(is_told_of_the_true_link)
     with known_bug("explain-made-up-full-link"):
         assert "c" not in links
+
+
+def test_a_router_that_is_back_in_time_for_the_signatures_is_not_called_cut_off(mesh: SmallMesh) -> None:
+    for neighbour in "ac":
+        mesh.kill(neighbour)
+    wait_until(lambda: mesh.status("d")["joined_routers"] == 1)
+    while_cut_off = mesh.status("d")
+    for neighbour in "ac":
+        mesh.start(neighbour)
+    mesh.await_running(NAMES)
+    asked: list[str] = []
+    warnings: list[str] = []
+
+    def return_just_before_the_signatures(request: Any, reply: Any) -> None:
+        if request["command"] == "status" and "canvass" not in asked:
+            reply.update(while_cut_off)
+        asked.append(request["command"])
+
+    def is_answered_at_the_first_try() -> bool:
+        """If signatures are late, the command begins again, and reads the present status."""
+        asked.clear()
+        said = tally("show", "exclusions", *socket, check=False)
+        warnings.append(said.stderr)
+        return said.returncode == 0 and "status" not in asked[asked.index("canvass"):]
+
+    socket = mesh.sockets(mesh.liar("d", return_just_before_the_signatures))
+    wait_until(is_answered_at_the_first_try)
+    with known_bug("false-cut-off-warning"):
+        assert "cut off" not in warnings[-1]
 
 
 def test_whatif_counts_the_traffic_of_a_lost_edge_as_lost(tmp_path: Path) -> None:

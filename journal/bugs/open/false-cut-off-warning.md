@@ -9,4 +9,4 @@
 
 **To try.** Leave the warning out for a router through which a quorum has signed.
 
-**Test.** None: the question must come in the moment before a router's map is back, and no rig can hold it there.
+**Test.** `test_a_router_that_is_back_in_time_for_the_signatures_is_not_called_cut_off` is expected to fail. It plays the router's earlier status back until the signatures are asked for.
