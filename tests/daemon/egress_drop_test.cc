@@ -76,6 +76,14 @@ TEST_F(AnEgressDrop, SparesAThinFlowUnlessThatDoesNotHelp) {
   EXPECT_GT(read_for(100ms, 30ms), 0);
 }
 
+TEST_F(AnEgressDrop, SparesAThinFlowThroughAPauseAmidAFlood) {
+  read_for(50ms, 30ms);
+  now_ += 150ms;
+  EXPECT_EQ(read_for(20ms, 180ms), 0);
+  EXPECT_TRUE(drop_.is_dropping());
+  EXPECT_GT(read_for(60ms, 180ms), 0);
+}
+
 TEST_F(AnEgressDrop, BeginsWithinOneReadIfTheHostIsSlow) {
   drop_.on_read(now_, 0s);
   for (Duration taken = 0ms; taken <= 80ms; taken += 10ms) drop_.on_time(now_ + taken);

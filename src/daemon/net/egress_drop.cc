@@ -23,10 +23,12 @@ void EgressDrop::on_time(Instant now) {
   if (!is_late || has_gained) late_since_ = Instant::max();
   if (is_late && late_since_ == Instant::max()) std::tie(late_since_, wait_then_) = std::pair(now, wait);
   if (is_late) last_late_ = now;
-  // A flood can be made of thin flows.
-  dropping_ = late_since_ < now - 3 * kLastingLateness ? Dropped::kAll
-              : late_since_ < now - kLastingLateness   ? Dropped::kHeavyFlows
-                                                       : Dropped::kNone;
+  // A flood can be made of thin flows. But a pause does not show that it was no help to drop the heavy ones.
+  const Duration step = std::min<Duration>(now - std::exchange(timed_, now), kLateInSocket);
+  dropped_for_ = is_dropping() ? dropped_for_ + step : 0s;
+  dropping_ = late_since_ >= now - kLastingLateness ? Dropped::kNone
+              : dropped_for_ < 2 * kLastingLateness ? Dropped::kHeavyFlows
+                                                    : Dropped::kAll;
   // On a busy machine, a tenth of the clock's time may be all that the router gets.
   if (is_dropping()) ran_ = processor_time_ ? Instant(processor_time_()) : now;
   is_counting_ = last_late_ > now - kFlowMemory;

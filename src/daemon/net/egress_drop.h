@@ -41,6 +41,8 @@ class EgressDrop {
   Instant came_{};                       // to the socket: what was read last
   Instant late_since_ = Instant::max();  // without gaining
   Duration wait_then_{};
+  Instant timed_{};
+  Duration dropped_for_{};
   Instant last_late_ = Instant::never();
   bool is_counting_ = false;
   std::array<uint32_t, 4096> packets_{};  // of late, by the hash of their flow
