@@ -173,6 +173,7 @@ Speed: [where-the-time-goes](runs/where-the-time-goes.md), [collapse](decisions/
 | [seeds.md](decisions/seeds.md) | Tests that count failures over many seeds, and a random stream for each part | Stands |
 | [fuzzing.md](decisions/fuzzing.md) | Hostile bytes from a peer that holds a real key | Stands |
 | [flaky-tests.md](runs/flaky-tests.md) | Tracing the tests and promises that failed now and then | Three causes found, one likely, and three not |
+| [flaky-tests-0.4.1.md](runs/flaky-tests-0.4.1.md) | The same after 0.4.0, and the first run of the third list of promises | Five causes found; one test can still fail, and one is not traced |
 | [flaky-tests-0.4.0.md](runs/flaky-tests-0.4.0.md) | The same for 0.4.0, with routers paused at random | Six causes found, and five tests left |
 | [gate.md](decisions/gate.md) | Making `scripts/test` fast: unity builds, one graph of jobs, linters | Stands. The aims of 15 and 5 minutes are missed |
 | [simulator.md](decisions/simulator.md) | A scenario in virtual time | Stands. Links are now sized as in [queue](decisions/queue.md) |

@@ -1,7 +1,7 @@
 # The checks that 0.4.0 loosened
 
 A review of f5a8072e listed every test that had become looser since 0.3.0. Each is restored, or replaced by one as strict.
-Where the routers cannot meet an old check, it stands beside the loosened one, as the expected failure of a listed bug. No router's code changed.
+Where the routers cannot meet an old check, it stands beside the loosened one, as the expected failure of a listed bug. No router's code changed for that.
 
 ## The checks
 

@@ -48,6 +48,13 @@ class Host:
         assert result.returncode == 0 or not check, f"{script}\n{result.stdout}{result.stderr}"
         return result.stdout + result.stderr
 
+    def lengthen(self, chain, rules):
+        """Appends so many rules that match nothing, 500 at a time. In one go, the kernel would hold a core for 0.4 s
+        for 30,000, and any other test's router that waited for that core would lose its links."""
+        assert rules % 500 == 0
+        part = f"yes 'add rule {chain} udp sport 1 counter' | head -500 | nft -f -"
+        self.run(f"for _ in $(seq {rules // 500}); do {part}; done")
+
     def start(self, *command, **options):
         self.children.append(subprocess.Popen([*self.enter, "setpriv", "--pdeathsig=KILL", *command], **options))
         return self.children[-1]

@@ -141,7 +141,7 @@ def test_what_an_egress_drops_for_its_host_is_in_the_answer_and_by_name_if_it_kn
         for name in named_at:
             mesh.entry(name)["settings"] = {"customers": {"acme": ["10.1.7.0/24"]}}
         a.host.run("ip address add 10.1.7.2 dev lo")
-        slow_the_host(z, tmp_path)
+        slow_the_host(z)
         arrived = count_arrivals(z)
         mesh.start()
 
@@ -257,7 +257,7 @@ def test_an_ingress_that_is_asked_alone_counts_what_its_egress_dropped(tmp_path:
     with Mesh(tmp_path, {"a-z": 1}, dead_time_ms=2000, customers={"acme": ["10.1.7.0/24"]}) as mesh:
         a, z = mesh
         a.host.run("ip address add 10.1.7.2 dev lo")
-        slow_the_host(z, tmp_path)
+        slow_the_host(z)
         mesh.start()
         eventually(lambda: send_as_acme(a, z, 3000) or z.status()["process"]["kernel_drops"]["egress_drop"] > 1000,
                    "the egress to drop packets")

@@ -18,18 +18,18 @@ for burst in range(1200):
 """
 
 
-def slow_the_host(egress, folder):
+def slow_the_host(egress):
     # The flood's 20,000 packets a second pass a firewall that is too long for that, on any processor.
-    rules = folder / "slow.nft"
-    rules.write_text("table ip slow {\nchain long {\n" + "udp sport 1 counter\n" * 30000 + "drop\n}\n"
-                     "chain in {\ntype filter hook input priority 0\nudp dport 9 jump long\n}\n}\n")
-    egress.host.run(f"nft -f {rules}")
+    egress.host.run("nft 'add table ip slow; add chain ip slow long'")
+    egress.host.lengthen("ip slow long", 30000)
+    egress.host.run("nft 'add rule ip slow long drop; add chain ip slow in { type filter hook input priority 0; };"
+                    " add rule ip slow in udp dport 9 jump long'")
 
 
 def test_a_flood_costs_its_own_packets_and_no_link(tmp_path):
     with Mesh(tmp_path, {"a-b": 1, "b-z": 1}) as mesh:
         a, _, z = mesh
-        slow_the_host(z, tmp_path)
+        slow_the_host(z)
         mesh.start()
         with Stream(a, z) as thin:
             flood = a.host.start("/usr/bin/python3", "-c", FLOOD, a.address, z.address, stdout=subprocess.DEVNULL)

@@ -126,10 +126,9 @@ either_kind_of_link = pytest.mark.parametrize("capacity", [{"capacity_mbps": 100
 def row_with_a_slow_router(folder, capacity, rules):
     """Each full datagram that it sends passes a firewall of so many rules."""
     with Mesh(folder, {"a-b": 1, "b-slow": 1, "slow-z": 1}, offloads=False, threads=1, min_threads=1) as mesh:
-        file = folder / "slow.nft"
-        file.write_text("table ip slow {\nchain out {\ntype filter hook output priority 0\nip length < 1000 accept\n"
-                        + "udp sport 1 counter\n" * rules + "}\n}\n")
-        mesh["slow"].host.run(f"nft -f {file}")
+        mesh["slow"].host.run("nft 'add table ip slow; add chain ip slow out { type filter hook output priority 0; };"
+                              " add rule ip slow out ip length < 1000 accept'")
+        mesh["slow"].host.lengthen("ip slow out", rules)
         for link in mesh.description["links"]:
             link |= capacity
         mesh.start()
