@@ -3,7 +3,6 @@
 Router number N has the address 192.0.2.N. An edge owns 10.N.0.0/16, and its host answers at 10.N.0.1.
 The operator's laptop is on the same switch, and is a NOC. Importing this moves the script into private namespaces.
 """
-import contextlib
 import ctypes
 import json
 import os
@@ -13,7 +12,6 @@ import socket
 import subprocess
 import sys
 import tempfile
-import threading
 import time
 import traceback
 from concurrent.futures import ThreadPoolExecutor
@@ -27,7 +25,6 @@ if not os.environ.get("OPERATOR_RIG"):
 for variable in [one for one in os.environ if one.startswith("TALLY_")]:
     del os.environ[variable]
 BIN = Path(os.environ.get("BIN", "build/bin")).resolve()
-ROOT = Path.cwd()
 CONTROL = "--control" in sys.argv
 BEGAN = time.time()
 
@@ -167,7 +164,7 @@ class Mesh:
                 continue
             self.copy(name)
             if name not in self.processes:
-                self.launch(name)
+                self.start(name)
             elif name in told["restart"]:
                 self.restart(name)
             elif error := self.reload(name):
@@ -199,7 +196,7 @@ class Mesh:
             "every router to run with all links up",
         )
 
-    def launch(self, name, env={}):
+    def start(self, name):
         if not Path(f"/run/netns/{name}").exists():
             self.add_host(name)
         with open(self.folder / name / "log", "a") as log:
@@ -210,28 +207,16 @@ class Mesh:
                 "--config",
                 self.folder / name / "tallyd.yaml",
             ]
-            self.processes[name] = subprocess.Popen(command, stdout=log, stderr=log, env=os.environ | env)
-
-    def start(self, name, env={}):
-        self.launch(name, env)
-        require(15, lambda: self.status(name), f"{name} to start")
+            self.processes[name] = subprocess.Popen(command, stdout=log, stderr=log)
 
     def stop(self, name, how=signal.SIGTERM):
         process = self.processes.pop(name)
         process.send_signal(how)
         return process.wait()
 
-    def wipe(self, name):
-        shutil.rmtree(self.folder / name / "state")
-        Path(f"/run/{name}.mark").unlink(missing_ok=True)
-
-    def restart(self, name, wipe=False, drain=True, **more):
-        if drain:
-            self.tally("drain", "--wait", "--timeout", "5s", at=[name], quiet=True, check=False)
+    def restart(self, name):
         self.stop(name)
-        if wipe:
-            self.wipe(name)
-        self.start(name, **more)
+        self.start(name)
 
     def ask(self, name, command, **arguments):
         with socket.socket(socket.AF_UNIX) as connection:
@@ -266,28 +251,6 @@ class Mesh:
 
         with ThreadPoolExecutor(1) as thread:
             return thread.submit(make).result()
-
-    def attacker(self, order="alter 0.2"):
-        """The environment in which a plain tallyd harms packets of 1,000 bytes: see testbed/promises."""
-        if not (self.folder / "shim.so").exists():
-            sh(f"cc -O2 -shared -fPIC -o {self.folder}/shim.so {ROOT}/testbed/promises/promises/shim.c -ldl")
-        (self.folder / "orders").write_text(order + "\n")
-        return {"LD_PRELOAD": str(self.folder / "shim.so"), "SHIM_ORDERS": str(self.folder / "orders")}
-
-
-def send(mesh, source, destination):
-    """From now on, 100 datagrams of 1,000 bytes go each second from one edge's host to another's."""
-    out, into = mesh.socket(source), mesh.socket(destination)
-    out.bind((f"10.{mesh.numbers[source]}.0.1", 0))
-    into.bind((f"10.{mesh.numbers[destination]}.0.1", 0))
-
-    def run():
-        while True:
-            with contextlib.suppress(OSError):
-                out.sendto(os.urandom(1000), into.getsockname())
-            time.sleep(0.01)
-
-    threading.Thread(target=run, daemon=True).start()
 
 
 def main(play):
