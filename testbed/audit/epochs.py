@@ -33,15 +33,15 @@ def every_partition_goes_on_sealing(run):
             end = begin + SEALING_LIMIT_S
             if len(run.reachable(router, begin, end, run.compromised)) > 1:
                 problem = f"{router} sealed nothing from {run.at(begin)} to {run.at(end)}"
-                yield None if any(begin <= t <= end for t in times) else problem + known_cause(run, router, end)
+                yield None if any(begin <= t <= end for t in times) else problem + known_cause(run, router, begin, end)
 
 
-def known_cause(run, router, end):
-    """Of a gap that lasts until `end`. Each of these voids the open epochs, so the next seal takes a whole wait."""
-    since = end - SEAL_WAIT_S - 2 * DELTA_S
-    kinds = {event["event"] for life in run.lives[router] for event in life.events if since <= event["t"] <= end}
-    was_stopped = any(fault.touches(since, end) for fault in run.faults_of(router, STOPS + ("starve",)))
-    if was_stopped or kinds & {"caught_up", "resumed", "stalled", "lagging"}:
+def known_cause(run, router, begin, end):
+    """Of a gap: what came before it, and can void the open epochs. No event says whether a record was late."""
+    since, until = end - SEAL_WAIT_S - 2 * DELTA_S, begin + DELTA_S
+    kinds = {event["event"] for life in run.lives[router] for event in life.events if since <= event["t"] <= until}
+    was_stopped = any(fault.touches(since, until) for fault in run.faults_of(router, STOPS))
+    if was_stopped or kinds & {"caught_up", "resumed", "stalled"}:
         return f"{KNOWN}seal-gaps"
     return f"{KNOWN}late-records-worse" if "stored" in kinds else ""
 

@@ -170,6 +170,8 @@ DOCTORED = [
     ("routers in one partition", lambda r: r.change("a", "epoch", 87, 87, excluded="other")),
     ("every partition goes on sealing", lambda r: r.erase("a", "epoch", 70, 107)),
     ("every partition goes on sealing", lambda r: r.erase("a", "epoch", 69, 85)),
+    ("every partition goes on sealing", lambda r: (r.erase("a", "epoch", 69, 85), r.add("a", 83, "stored", id="lifted:b"))),
+    ("every partition goes on sealing", lambda r: (r.erase("a", "epoch", 69, 85), r.add("a", 68, "lagging"))),
     ("no known bug stops the seals", lambda r: r.erase("b", "epoch", 54, 90)),
     ("a router that was away", lambda r: r.add("b", 51, "epoch", epoch=START + 31, excluded="x")),
     ("a router that was away", lambda r: r.faults.append({"t": START + 70, "until": START + 75, "kind": "pause", "routers": ["a"]})),

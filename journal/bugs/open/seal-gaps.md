@@ -1,7 +1,7 @@
 # seal-gaps: a start or a stall stops a router's seals for 21 s
 
 **State:** not reached.
-**Known issue:** After a start, or a stall of 0.5 s, a router seals nothing for 21 s, and never seals the 20 epochs that were open. One that stalls every 20 s seals nothing at all. Those epochs are compared with nobody's, so promise 4 is not checked for them. Rows 18 and 69 of the promises allow 15 s.
+**Known issue:** After a start, a full disk, or a stall of 0.5 s, a router seals nothing for 21 s, and never seals the 20 epochs that were open. One that stalls every 20 s seals nothing at all. Those epochs are compared with nobody's, so promise 4 is not checked for them. Rows 18 and 69 of the promises allow 15 s.
 
 **How it showed.** It came with [the wait of 20 s](../../decisions/seal-wait.md). 0.3.0 sealed after 4 s. The checks were eased to fit: row 18 and the audit allowed 32 s, and row 69's "at once" 21 s. [They are back](../../runs/strict-again.md), and name this bug.
 
