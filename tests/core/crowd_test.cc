@@ -329,10 +329,11 @@ class EndlessReports : public testing::Test, count::Observer, count::SentRuns::L
 
   void on_outcomes(const Route&, std::span<const count::Outcome>) override {}
   void on_report(const Route&, std::span<const wire::Note>) override {}
-  void on_damage(const Route&, const count::Damage&) override {}
+  void on_damage(const Route&, const count::Damage&) override { ++damage_; }
   void on_disorder(const Route&, std::string_view, bool) override {}
   void on_link_failure(const Route&, size_t) override {}
 
+  size_t damage_ = 0;
   Chain chain_{3};
   count::SentRuns tallies_{chain_[0].context, *this, *this};
   wire::RunId run_{};
@@ -341,6 +342,18 @@ class EndlessReports : public testing::Test, count::Observer, count::SentRuns::L
 TEST_F(EndlessReports, ThatSkipTheFirstPacketAreReadOnlyAFewTimes) {
   for (int turn = 0; turn < kReports; ++turn) report(1, kPending - 1);
   EXPECT_LE(kReports - refused(), 10);
+}
+
+// No packet of the run has opened at the egress, so it reports whatever number a router on the way has written.
+TEST_F(EndlessReports, OfAForgedNumberShowDamageAndEndNoRun) {
+  wire::Anomalies told{.boot = chain_[0].context.table.map.node(RouterId{2}).boot};
+  ASSERT_NE(told.boot, BootId{});
+  told.forged.add(2 * kPending);
+  const wire::RunId run = run_;
+  report(2 * kPending, 0, told);
+  EXPECT_EQ(damage_, 1);
+  stamp(1);
+  EXPECT_EQ(run_, run);
 }
 
 TEST_F(EndlessReports, ThatAreTrueAreNeverRefused) {

@@ -13,3 +13,5 @@
 **Test.** `ARouterThatIsResumedFromASnapshot.IsHeardByItsEgressAsSoonAsItsLinkIsUp` fails without the fix.
 
 **Cost.** One comparison for each report. The packets that leave before the first report is back are still lost.
+
+**A tester** found that [a forged number could end runs too](forged-number-ends-the-run.md), which is fixed. The script holds on real routers after that.
