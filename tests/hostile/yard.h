@@ -34,7 +34,9 @@ class Yard {
     void on_poll(Insider& insider, Instant) override {
       std::erase_if(to_say, [&](const auto& one) { return insider.send_control(one.first, as_bytes(one.second)); });
     }
-    bool on_control_in(Insider&, RouterId, pb::Control& message) override { return !message.has_canvass(); }
+    bool on_control_in(Insider&, RouterId, pb::Control& message) override {
+      return !message.has_canvass() && !(ignores && ignores(message));
+    }
     void on_advertisement(pb::Advertisement& says) override { says.MergeFrom(lies); }
     bool step() { return steps_left > 0 && steps_left-- > 0; }
 
@@ -43,6 +45,7 @@ class Yard {
     std::deque<std::pair<RouterId, Buffer>> send_window;
     std::vector<std::pair<RouterId, std::string>> to_say;
     pb::Advertisement lies;  // added to each of its own
+    std::function<bool(const pb::Control&)> ignores;
     Disk written;
     Disk disk;  // what has been confirmed of that
     std::optional<uint64_t> ticket;

@@ -11,3 +11,5 @@
 **Test.** `APardonThatIsSignedOffline.*` and `AConvictionThatEnds.IsNotHiddenByALiarThatDatesThePardonBeforeIt` fail without the fix.
 
 **Cost.** 14 bytes with such a pardon. A neighbour that runs 0.4.0 sends no date, and a liar may choose one within those bounds.
+
+**A tester** ran the script again on real routers, and it holds. A pardon with its date also crossed a mesh that was half 0.4.0.

@@ -14,3 +14,5 @@ The convict cannot prolong the wait by its word either: the alarm comes, and the
 **Test.** `AConvictInAMeshThatWaits.*`, with kept and with empty disks, fail without the fix.
 
 **Cost.** A router that has rebooted, and whose only neighbours are convicts, needs `tally resume` to seal again. It forwards meanwhile.
+
+**A tester** read the change and found no fault, but did not play it on real routers.

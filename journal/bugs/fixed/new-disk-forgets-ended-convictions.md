@@ -22,6 +22,11 @@ Another tester grew a mesh from 4 routers to 70 after a pardon, and the few that
 
 At first a dead witness always kept it out, so that replacing every router's key would have ended all history.
 
-**Test.** `APardonedConviction.KeepsItsDatesAndEvidenceThoughEveryRouterGetsANewDiskInTurn` fails without the fix. `AConvictionThatEnds.IsNotTold*` have the liars. The testers' script holds, also with every disk replaced. The mesh of 70 was not grown again.
+**Test.** `APardonedConviction.KeepsItsDatesAndEvidenceThoughEveryRouterGetsANewDiskInTurn` fails without the fix. `AConvictionThatEnds.IsNotTold*` have the liars. The testers' script holds, also with every disk replaced.
 
 **Cost.** Nothing in a mesh without a pardon. Otherwise 25 bytes in each session and after each pardon. A new router gets 20 records a second, so its history of 640 pardons is whole some 30 s after its start, and `explain` there does not say that it is still coming.
+
+**A tester** found four ways for [a liar to rewrite that history](liar-rewrites-ended-blame.md), now closed. In a real mesh that grew to 70, `explain` told of the conviction again after 4 to 36 s. That wait, and the rest, is [ended-blame-has-gaps](../open/ended-blame-has-gaps.md).
+By reading, a liar's requests draw at most 20 records a second, and only onto its own link.
+
+**A second reader** checked the new digest of the wire. Only `Control` changed, by two new fields. Release 0.4.0 passes over `began` and the request, and never draws an `ended`. Twelve real routers, six of them at 0.4.0, took a pardon and two new disks, refused nothing as malformed or unexpected, and sealed alike.

@@ -11,3 +11,5 @@
 **Test.** `TheKernelsClock.IsNotSynchronisedUntilThenNorOnceItsErrorHasNoBound` has six such states, and fails without the fix. No real time service was run, as that would set the clock of the machine.
 
 **Cost.** A synchronised host whose estimate is exactly 16 µs has one chance in 500 to count as unsynchronised until its next update. That delays only a router that is starting.
+
+**A tester** read the change and found no fault, but did not play it on real routers.

@@ -16,3 +16,5 @@ The check of agreement compares these seals between routers. It does **not** cou
 **Test.** `OneMisdatedDeclaration.SpoilsOnlyItsAuthorsPartOfAnySeal`, with a late date and two early ones, and `TheRestOfASkippedEpoch.DependsOnAllButTheLateSource` fail without the fix.
 
 **Cost.** One more pass over the records whenever they or the late sources have changed, and only in an epoch that is skipped. The event has the level `debug`.
+
+**A tester** read the change and found no fault, but did not play it on real routers.

@@ -13,3 +13,5 @@
 **Test.** `ARouterThatIsResumedFromASnapshot.GetsBackALastingDrainOrItsEnd` fails without the fix in all four cases: a drain or its end, and a restore that is noticed or not.
 
 **Cost.** None.
+
+**A tester** ran the script again on real routers, and it holds. By reading, a neighbour that replays older advertisements gains nothing, as a version never falls within a boot.

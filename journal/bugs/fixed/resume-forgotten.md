@@ -11,3 +11,5 @@
 **Test.** `TheOperatorsWordOnTheTime.OutlastsARestartAtOnceButNoReboot` fails without the fix.
 
 **Cost.** One write. Release 0.4.0 reads the note as "unchecked", so going back costs such a host one more `tally resume`.
+
+**A tester** read the change and found no fault, but did not play it on real routers.

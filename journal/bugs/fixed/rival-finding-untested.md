@@ -12,3 +12,5 @@ It lacked the conviction until a session ended. A pardon has no such gap, as it 
 **Test.** `ARivalFinding.*`. The two about a higher `f` fail without the request. It was not played on real routers.
 
 **Cost.** Those keys, and one more copy of each such record at a change of `f`.
+
+**A tester** read the change and found no fault, but did not play it on real routers.

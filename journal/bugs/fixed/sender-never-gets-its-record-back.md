@@ -11,3 +11,5 @@
 **Test.** `ASenderThatLosesItsDisk.GetsItsRecordBackWheneverTheNeighbourStoresIt` has the disk confirm the record at each of 25 polls from the restart on. It fails without the fix.
 
 **Cost.** A record that comes just before a session ends may be sent back once.
+
+**A tester** ran the script again on real routers, and it holds.

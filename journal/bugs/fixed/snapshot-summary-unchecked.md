@@ -26,6 +26,9 @@ Statements already follow the same order: the one that could be too low is signe
 | The receiver demands that the chunk's `covered` is beyond all that it counted | The same hole: a repeat of the chunk carries a figure that was taken on trust |
 | The summary carries the sender's sum | A change of the wire, which would protect nobody until all had it |
 
+**A second reader** followed that through the link's code, and found it sound for what correct routers raise. But the answer is signed, and readable on the wire, before the opener's check: see [snapshot-summaries-on-the-wire](../open/snapshot-summaries-on-the-wire.md).
+And "within a second" is not so for a thin segment, whose ends save up. On twelve real routers an alterer was convicted within 0.3 s with all, half or none of them at 0.4.0, but by traces, which this fix leaves alone.
+
 **Test.** `ARouterThatIsResumedFromASnapshot.IsNotAccusedIfItsSummaryOutrunsEveryAck` fails without the fix. No real machine was rolled back.
 
 **Cost.** Such an accusation comes one crossing of the segment later, or a second later if the opener is itself the liar. A liar can put it off by dropping the answer, and the other end's opening too. It could always drop the opening, to the same effect.

@@ -45,3 +45,5 @@ The old key of a thief can so steer this router only as it already steers a corr
 **Test.** `ARouterThatCannotCheckAConviction.*` fail without that. They refuse the evidence by an old `operator.pub`, which takes the same path as a gap in the list. It was not played on real routers.
 
 **Cost.** Each refused record is parsed once more, where only a sender's first was.
+
+**A tester** read that, and did not play it. A liar can so have a correct router avoided only while every neighbour with a session lies. That ends at the next review of the map after a correct one has come.

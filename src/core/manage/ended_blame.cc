@@ -30,8 +30,11 @@ bool EndedBlame::is_ended(const verdict::Record& blame) const {
   return blame.blames() && std::ranges::any_of(blame.parties, is_dead);
 }
 
-// Whoever holds such keys could make up a past for any router whose key has been replaced.
-bool EndedBlame::has_dead_witness(const verdict::Record& blame) const {
+// By f liars that hold dead keys, or certificates with a lower f. They could convict any router whose key has been
+// replaced, and accuse a segment through any router at all. But a link's accusation names only the two that signed it.
+bool EndedBlame::could_be_made_up(const verdict::Record& blame) const {
+  if (blame.kind == verdict::Record::Kind::kAccusation) return blame.parties.size() > 2;
+  if (!blame.convicts_by_witnesses() || !blame.follows_by(ledger_.f())) return true;
   const auto is_dead_witness = [&](const verdict::Record::Party& key) {
     return std::ranges::count(blame.parties, key) == 0 && ledger_.excluded().is_dead_key(key.id, key.generation);
   };
@@ -53,20 +56,21 @@ Rejection EndedBlame::take(const pb::Control& message, std::optional<RouterId> f
   if (from) review();
   if (from && held_.contains(says)) return Reject::kRepeated;
   // There is one conviction for each key that the operator has replaced, but a rogue can make thousands of accusations.
-  if (blame->parties.size() > 1 && dates_.told().size() + senders_.size() >= VerdictDates::kMostEndedBlame)
-    return Reject::kOutOfWindow;
+  const size_t taken = dates_.told().size() + (from ? peers_[*from].unconfirmed.size() : 0);
+  if (blame->parties.size() > 1 && taken >= VerdictDates::kMostEndedBlame) return Reject::kOutOfWindow;
   if (!blame->is_true(self_.operator_key, blame->certified_f, [](RouterId) { return nullptr; }))
     return Reject::kOutOfWindow;
-  if (from && has_dead_witness(*blame)) {
-    senders_[says].insert(*from);
-    if (senders_[says].size() <= ledger_.f()) return std::nullopt;
+  if (from && could_be_made_up(*blame)) {
+    peers_[*from].unconfirmed.insert(says);
+    const auto has_sent_it = [&](const auto& peer) { return peer.second.unconfirmed.contains(says); };
+    if (std::cmp_less_equal(std::ranges::count_if(peers_, has_sent_it), ledger_.f())) return std::nullopt;
   }
   pb::Control kept;
   *kept.mutable_record() = blame->message;
   *kept.mutable_began() = began->moment();
   *kept.mutable_ended() = ended->moment();
   if (from) ledger_.store_aside(kEndedKeys + says, kept.SerializeAsString());
-  senders_.erase(says);
+  for (auto& [neighbor, peer] : peers_) peer.unconfirmed.erase(says);
   held_.emplace(says, blame->key);
   blame->taken = *began;
   dates_.on_told(std::move(*blame), *ended);
@@ -88,6 +92,7 @@ void EndedBlame::review() {
   for (const auto& [says, key] : held_) all += says + "\n";
   request_ = fmt::format("{}{:016x}", kEndedRequest, tallymesh::load<uint64_t>(crypto::sha256(as_bytes(all)).data()));
   for (auto& [neighbor, peer] : peers_) peer.is_asked = false;
+  next_to_ask_ = 0;
   has_changed_ = true;
 }
 
@@ -102,11 +107,13 @@ bool EndedBlame::on_request(RouterId from, const std::string& key) {
   return true;
 }
 
-// One at a time, and none while records keep coming, so that a new router gets each about once.
+// One at a time, and none while records keep coming, so that a new router gets each about once. They take turns, as a
+// liar can always claim to have something new.
 void EndedBlame::ask_one() {
   review();
   if (std::exchange(has_changed_, false) || request_.empty()) return;
-  for (const auto& link : links_.all()) {
+  for (size_t left = links_.all().size(); left > 0; --left) {
+    const auto& link = links_.all()[next_to_ask_++ % links_.all().size()];
     if (link->state() != link::State::kUp || std::exchange(peers_[link->neighbor()].is_asked, true)) continue;
     pb::Control message;
     message.set_record_request(request_);

@@ -205,8 +205,9 @@ VerdictDates::Spells VerdictDates::ended_blame() const {
   for (const verdict::Record* record : std::span(ended).first(std::min(ended.size(), kMostEndedBlame))) {
     pb::Spell spell = spell_of_ended(*record);
     // Blame is still taken for some seconds after its pardon, for the open epochs. That was never in force.
+    // But a neighbour's dates hide nothing.
     const double too_late_s = spell.from().at() - spell.until().at();
-    if (too_late_s > 0 && too_late_s < verdict::kLongestLead) continue;
+    if (too_late_s > 0 && too_late_s < verdict::kLongestLead && !told_.contains(record->key)) continue;
     spells.try_emplace(key_of_spell(spell.says()), std::move(spell));
   }
   return spells;
