@@ -182,13 +182,33 @@ def test_the_routes_come_back_if_they_are_deleted(edge: Edge) -> None:
 @pytest.mark.parametrize("fault", ["ip link set lo down; ip link set lo up", "ip link set lo down",
                                    "sysctl -qw net.ipv6.conf.lo.disable_ipv6=1"], ids=["flap", "down", "no-ipv6"])
 def test_the_packages_watch_puts_back_what_goes_with_lo(edge: Edge, fault: str) -> None:
-    a = edge.a
     edge.start()
-    a.kill()
+    edge.a.kill()
+    assert_the_watch_mends(edge, fault)
+
+
+def test_so_it_does_if_lo_has_no_ipv6_address_to_lose(edge: Edge) -> None:
+    edge.start()
+    edge.a.kill()
+    edge.a.host.run("ip -6 address flush lo")
+    assert_the_watch_mends(edge, "ip link set lo down")
+
+
+def test_nor_does_a_packet_leave_before_the_watch_has_acted(edge: Edge) -> None:
+    edge.start()
+    edge.a.kill()
+    edge.a.host.run("ip link set lo down; ip link set lo up")
+    leaked = edge.in_the_clear()
+    with known_bug("loopback-opens-a-moment"):
+        assert leaked == set()
+
+
+def assert_the_watch_mends(edge: Edge, fault: str) -> None:
+    a = edge.a
     unit = (ROOT / "packaging/tallyd-discard-watch.service").read_text()
     command = unit.partition("ExecStart=")[2].splitlines()[0].replace("/usr/bin/tallyd", f"{BIN}/tallyd -c {a.config}")
     a.host.start("unshare", "--pid", "--kill-child", *shlex.split(command))
-    eventually(lambda: " 00000100 " in a.host.run("cat /proc/net/netlink"), "it to listen")  # to RTNLGRP_IPV6_IFADDR
+    eventually(lambda: " 00000101 " in a.host.run("cat /proc/net/netlink"), "it to listen")  # to links and addresses
     a.host.run(fault)
     eventually(lambda: discards(a) == set(edge.settings["routes"]), "the routes")
     assert edge.in_the_clear() == set()

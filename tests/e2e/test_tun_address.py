@@ -2,6 +2,7 @@
 
 a's first address is its wire's, and its certified one is on the customer's device.
 """
+import socket
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -16,6 +17,7 @@ from test_own_routes import way
 
 pytestmark = needs_root
 DEVICES = pytest.mark.parametrize("device", ["lan", "vlan10"])  # by name, before tally0 and after it
+UDP = socket.AF_INET, socket.SOCK_DGRAM
 MASQUERADE = "type nat hook postrouting priority srcnat; oifname tally0 masquerade"
 REDIRECT = "type nat hook prerouting priority dstnat; iifname tally0 tcp dport 80 redirect to :8080"
 
@@ -77,6 +79,15 @@ def test_a_program_that_names_its_lan_by_the_certified_address_gets_that_lan(pai
     assert lan_of(a) == {"lan"} and f"src {a.address} " in way(a, b.address)
 
 
+def test_so_it_does_after_a_route_by_a_nexthop_object_on_that_lan_has_gone(pair: Mesh) -> None:
+    a, b = pair
+    start_with_customer(pair, "lan")
+    a.host.run("ip nexthop add id 5 via 10.1.0.2 dev lan; ip route add 10.1.9.0/24 nhid 5; ip route delete 10.1.9.0/24")
+    a.host.run(f"ip route add 203.0.113.0/24 via {b.address} src {a.address}")
+    eventually(lambda: a.egress_for("203.0.113.9") == "b", "the router to have read all that")
+    assert a.ask("reload") == {} and lan_of(a) == {"lan"}
+
+
 def test_so_it_does_where_the_host_translates_if_lo_has_an_address_to_lend(pair: Mesh) -> None:
     a, _ = pair
     translate(a, MASQUERADE)
@@ -115,6 +126,40 @@ def test_so_it_does_by_a_rule_that_comes_later_also_on_a_device_with_a_later_nam
     translate(pair["a"], rule)
     eventually(lambda: has_borrowed(pair["a"]), "the device to borrow it")
     assert is_translated(pair, customer, rule)
+
+
+def send_by_a_first_rule(pair: Mesh, customer: Router, out: socket.socket, into: socket.socket) -> None:
+    """One packet of a flow, before the router can have seen the host's first `masquerade`."""
+    a, b = pair
+    into.bind((b.address, 0))
+    out.connect(into.getsockname())
+    customer.host.run(f"ping -c 1 -w 30 {a.address}")
+    a.pause()
+    translate(a, MASQUERADE)
+    out.send(b"first")
+    eventually(lambda: f"dport={into.getsockname()[1]} " in a.host.run("cat /proc/net/nf_conntrack"), "the flow")
+    a.resume()
+
+
+@DEVICES
+def test_a_flow_that_began_before_the_device_had_borrowed_it_gets_it_too(pair: Mesh, device: str) -> None:
+    a, b = pair
+    customer = start_with_customer(pair, device)
+    with customer.host.socket(*UDP) as out, b.host.socket(*UDP) as into:
+        send_by_a_first_rule(pair, customer, out, into)
+        into.settimeout(0.05)
+        eventually(lambda: out.send(b"later") and into.recvfrom(9)[1][0] == a.address, "that source")
+
+
+def test_and_so_does_its_first_packet(pair: Mesh) -> None:
+    a, b = pair
+    customer = start_with_customer(pair, "lan")
+    with customer.host.socket(*UDP) as out, b.host.socket(*UDP) as into:
+        send_by_a_first_rule(pair, customer, out, into)
+        into.settimeout(0.05)
+        first, _ = eventually(lambda: out.send(b"later") and into.recvfrom(9), "a packet")
+    with known_bug("first-nat-rule-is-served-late"):
+        assert first == b"first"
 
 
 @pytest.mark.parametrize("is_frr_first", [True, False])

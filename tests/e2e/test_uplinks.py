@@ -5,6 +5,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
+from known_bug import known_bug
 from namespaces import Host, eventually, needs_root
 from plain_mesh import Mesh
 from test_discard_routes import Edge
@@ -101,3 +102,25 @@ def test_not_after_a_restart_while_its_lan_has_no_address(egress: Egress) -> Non
     egress.start()
     egress.await_guard()
     assert egress.leaked() == set()
+
+
+@pytest.mark.parametrize("more", ["route add default via 198.19.0.2 table 100", "address add 10.1.255.1/30 dev uplink"],
+                         ids=["in-another-table", "certified"])
+def test_not_by_an_uplink_that_has_more_than_the_main_default_route(egress: Egress, more: str) -> None:
+    egress.add_lan("10.1.7.1/24", "2001:db8:1:7::1/64")
+    egress.a.host.run(f"ip {more}")
+    egress.start()
+    eventually(lambda: (egress.a.state / "attached_prefixes").read_text().count("/") == 2, "the prefixes' file")
+    egress.a.host.run("ip link set lan down")
+    leaked = egress.leaked()
+    with known_bug("egress-leaks-by-a-shared-uplink"):
+        assert leaked == set()
+
+
+def test_customers_behind_the_default_route_are_served_or_else_an_alarm_says_why(egress: Egress) -> None:
+    egress.add_lan("10.1.0.9/24", "2001:db8:1::9/64")  # which has no customers
+    egress.start()
+    egress.await_guard()
+    served, alarms = egress.leaked(), egress.a.events("alarm")
+    with known_bug("uplink-rule-drops-in-silence"):
+        assert served == ON_THE_LAN | BEYOND_IT or alarms

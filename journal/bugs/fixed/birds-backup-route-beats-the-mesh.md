@@ -12,3 +12,5 @@ A route that forwards with a metric between `tallyd`'s and its discard route's n
 **Test.** `test_a_backup_of_birds_loses_too_but_not_its_route_into_the_mesh` in [test_last_resorts.py](../../../tests/e2e/test_last_resorts.py), which fails with 0.4.0. The tester's case, with BIRD itself: 0 of 10.
 
 **Cost.** A host on which such a route was meant to win must give it a lower metric. The changelog says so.
+
+**Tried by a tester.** The script held: 10 of 10 packets took the mesh.

@@ -17,3 +17,5 @@
 **Test.** `test_a_crash_just_as_a_backup_is_outranked_leaves_it_closed` in [test_failing_closed.py](../../../tests/e2e/test_failing_closed.py), and the random test there, which asks the kernel after every change. Both fail with 0.4.0. The tester's case: 0 of 5 kills.
 
 **Cost.** Two more changes for each such prefix, at a start. If a dump of the router's own routes skips one of these, its prefix is refused for the time of two changes.
+
+**Tried by a tester.** The script held in 5 of 5 crashes.

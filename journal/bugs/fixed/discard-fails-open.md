@@ -11,3 +11,5 @@
 **Test.** `test_a_boot_discards_them_though_the_line_that_names_the_state_folder_is_mistyped` in [test_guide.py](../../../tests/e2e/test_guide.py), which fails with 0.4.0. The misspelt path has no test.
 
 **Cost.** One more small file. A router with another file than the service's has no such place, and no boot's unit either.
+
+**Tried by a tester.** The change was only read, and nothing was found.

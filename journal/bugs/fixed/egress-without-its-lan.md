@@ -25,3 +25,6 @@ The prefixes are kept in the state folder, for a start while the LAN is down.
 
 **What it does not cover.** An uplink that has an address or a route in the router's prefixes, since customers may lie behind it. A nexthop object's device, with `nexthop_compat_mode` off.
 And the time until the routes have been read after a start, or up to a second after a new default route.
+
+**Tried by a tester.** A plain uplink held, also by a nexthop object. Customers behind the default route were still served beside a subnet on `lo`, a black hole, or a policy table.
+Two finds are open: [some uplinks still leak](../open/egress-leaks-by-a-shared-uplink.md), and [the hosts that it cuts off get no alarm](../open/uplink-rule-drops-in-silence.md).

@@ -11,3 +11,5 @@
 **Test.** `test_a_start_that_fails_during_its_reading_leaves_a_backup_closed` in [test_failing_closed.py](../../../tests/e2e/test_failing_closed.py), which fails with 0.4.0. The tester's own script was not at hand.
 
 **Cost.** None.
+
+**Tried by a tester.** The change was read, and its test passed again. There was no script, and nothing else was tried.

@@ -13,3 +13,5 @@
 **Test.** `test_a_fallback_serves_while_every_start_fails_though_the_device_was_held` in [test_discard_routes.py](../../../tests/e2e/test_discard_routes.py), which fails with 0.4.0. The tester's case: 92 of 100 in each family, as each try has the device for a moment.
 
 **Cost.** After a restart that fails once, a routing daemon must install its routes again. Meanwhile the host is as after a stop.
+
+**Tried by a tester.** The script held: 91 and 93 of 100 packets fell back through 33 failed starts.

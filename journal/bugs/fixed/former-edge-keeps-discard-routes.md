@@ -11,3 +11,5 @@
 **Test.** `test_a_start_without_a_device_or_with_another_removes_the_last_ones` in [test_discard_routes.py](../../../tests/e2e/test_discard_routes.py), which fails with 0.4.0. The tester's case holds.
 
 **Cost.** None. A router that lacks CAP_NET_ADMIN logs `routes_left`.
+
+**Tried by a tester.** The script held, with no discard route left.

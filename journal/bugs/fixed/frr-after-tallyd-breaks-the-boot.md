@@ -13,3 +13,6 @@
 **Test.** `test_the_order_that_the_manual_gives...` in [test_guide.py](../../../tests/e2e/test_guide.py) applies the manual's advice to Debian's units. It fails with the old manual. The tester's script adds the line itself, and so still shows the cycle.
 
 **Cost.** None.
+
+**Tried by a tester.** Without the line, 3 of 3 boots under systemd 252 started both, and 10 of 10 pings crossed.
+As second reader: the fault lay in the advice and in no program, so to withdraw it is the fix. A host that took the advice keeps the cycle until its operator follows the changelog.

@@ -13,3 +13,5 @@ A host that is set up otherwise [can still leak](../open/next-hop-falls-to-a-sho
 The package's test there counts two more discard routes, for the new prefix.
 
 **Cost.** BGP's prefixes must be covered in two lists.
+
+**A second reader.** The package's count of 7 is as strict as that of 5: two routes for each of three prefixes, and one of the host's own.

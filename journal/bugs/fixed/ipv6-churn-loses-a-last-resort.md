@@ -32,3 +32,6 @@ In 3.5 s after a start, three times each by turns with 0.4.0, on busy cores:
 | 600,000 | 2.1 to 3.7 s | 1.6 to 1.9 s | 129 to 135 MB | 130 to 132 MB |
 
 **A lead, by reading.** A start lists the last run's discard routes once. If that dump skips one, and the file of learned routes is lost too, that route goes before the router has learned its prefix again.
+
+**Tried by a tester.** The script held: 0 packets in 8 rounds. A close reading found no race: the second thread reads only what `LastResorts::apply` writes, under one lock. No thread sanitizer was run.
+As second reader: the new unit tests ask more than the two old ones did, though not that an unchanged reading is no news. Each reading now causes one look, which costs time and no packets. They also no longer parse a route of FRR's, which test_last_resorts.py does on real routers.

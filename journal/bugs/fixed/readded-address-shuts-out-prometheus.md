@@ -11,3 +11,5 @@
 **Test.** `test_so_it_does_after_an_edge_with_no_other_address...` in [test_who_reads_metrics.py](../../../tests/e2e/test_who_reads_metrics.py), with NAT and without. Both fail with 0.4.0. The tester's own script was not at hand.
 
 **Cost.** A device that has lost the address may ask for one more second.
+
+**Tried by a tester.** The change was read, and its test passed again. There was no script, and nothing else was tried.

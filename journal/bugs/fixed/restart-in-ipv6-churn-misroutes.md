@@ -13,3 +13,5 @@
 **Test.** `test_a_route_that_the_first_reading_has_skipped_does_not_fall_to_a_shorter_one` in [test_failing_closed.py](../../../tests/e2e/test_failing_closed.py), which fails with 0.4.0. The tester's case: 0 packets after 8 restarts.
 
 **Cost.** After a start beside such changes, the destinations near each gap are refused for one more reading, or a few: a second each, and the reading's own time. Each packet from the host takes one more lookup, in a table that is otherwise empty.
+
+**Tried by a tester.** The script held in 8 of 8 restarts.

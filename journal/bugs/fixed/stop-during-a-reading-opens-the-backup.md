@@ -11,3 +11,5 @@
 **Test.** `test_a_reading_that_misses_backups_does_not_open_them[stopped]` in [test_failing_closed.py](../../../tests/e2e/test_failing_closed.py), which fails with 0.4.0. The tester's case: 0 of 6 stops.
 
 **Cost.** None.
+
+**Tried by a tester.** The script held in 6 of 6 stops.

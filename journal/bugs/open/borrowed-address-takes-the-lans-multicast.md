@@ -23,4 +23,8 @@
 Two earlier tests changed. One added a NAT rule to a running router and asked at once: it now adds the rule first, and its sibling, which waits for the address, covers `lan` too.
 The other looked for the address on `tally0`, and now looks for it on the routes, as it did in IPv6. It still asks the kernel, and pings.
 
-**Cost.** The host's first NAT rule is served about a second late, and a flow that began meanwhile may keep a wire's address. Until it has such a rule, a host with no address on `lo` has its rules read at each look, and twice the routes in IPv4.
+**Cost.** The host's first NAT rule is served about a second late. Until it has such a rule, a host with no address on `lo` has its rules read at each look, and twice the routes in IPv4.
+
+**Tried by a tester.** The deletion of any route by a nexthop object, as FRR's are, made the device borrow. That is mended: `test_so_it_does_after_a_route_by_a_nexthop_object_on_that_lan_has_gone`.
+As second reader: the test of the routes' source is as strict as before. The NAT test is not, and [hid a new bug](first-nat-rule-is-served-late.md), whose two tests now ask what it asked.
+Upgrades from 0.4.0 with the device held kept the routes of FRR and of BIRD, with a source and without. With `icmp_errors_use_inbound_ifaddr`, errors now come from a wire's address, and arrive.

@@ -228,10 +228,13 @@ MeshSources OwnRoutes::mend_addresses() {
   std::vector<AssignedAddress> current, former;
   for (const AssignedAddress& one : read_addresses()) (is_current(one) ? current : former).push_back(one);
   MeshSources sources = sources_into_mesh(current, device_, terms_.certified, others_);
-  borrow_if_needed(sources, std::ranges::any_of(current, [&](const AssignedAddress& one) {
-                     return one.device == device_ && one.address == sources.ipv4;
-                   }));
+  const bool has_borrowed = std::ranges::any_of(
+      current, [&](const AssignedAddress& one) { return one.device == device_ && one.address == sources.ipv4; });
+  const bool lacks_address = sources.ipv4 && !has_borrowed;
+  borrow_if_needed(sources, has_borrowed);
   lend_address(current, device_, sources.borrowed);
+  if (lacks_address && sources.borrowed && (has_translated_ || has_legacy_nat()))
+    end_masquerades_without_address(read_addresses(), device_);
   for (const AssignedAddress& one : former)
     remove_address(device_, one.address, one.address, "take an address from " + device_name(device_));
   return sources;

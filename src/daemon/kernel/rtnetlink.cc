@@ -274,8 +274,8 @@ std::optional<uint32_t> table_in(const nlmsghdr& message) {
 
 bool takes_address_of(unsigned device, const nlmsghdr& message) {
   const auto route = header_of<rtmsg>(message);
-  if (route.rtm_family != AF_INET || discards(message) || !Attributes(message, sizeof route)[RTA_PREFSRC].empty())
-    return false;
+  if (message.nlmsg_type != RTM_NEWROUTE || route.rtm_family != AF_INET || discards(message)) return false;
+  if (!Attributes(message, sizeof route)[RTA_PREFSRC].empty()) return false;
   const Ways ways = ways_in(message);
   return ways.devices.empty() || ways.devices.contains(device);
 }

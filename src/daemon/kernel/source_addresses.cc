@@ -81,6 +81,19 @@ void lend_address(std::span<const AssignedAddress> addresses, unsigned tun, std:
   remove_address(tun, kPlaceholder, kPlaceholder, what);
 }
 
+// The kernel takes the host's first address. It ends a device's flows that have one when the device loses an address
+// with that far end.
+void end_masquerades_without_address(std::span<const AssignedAddress> addresses, unsigned tun) {
+  const auto first = std::ranges::find_if(addresses, [](const AssignedAddress& one) {
+    return one.is_global && wire::is_ipv4(one.address) && !is_lent(one.subnet);
+  });
+  const auto is_on_tun = [&](const AssignedAddress& one) { return one.device == tun && one.address == first->address; };
+  if (first == addresses.end() || std::ranges::any_of(addresses, is_on_tun)) return;
+  const std::string what = "change the address of " + device_name(tun);
+  add_address(tun, kPlaceholder, first->address, what);
+  remove_address(tun, kPlaceholder, first->address, what);
+}
+
 bool is_frr_running() {
   std::ifstream sockets("/proc/self/net/unix");
   for (std::string line; std::getline(sockets, line);) {

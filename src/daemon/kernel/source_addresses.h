@@ -28,6 +28,8 @@ MeshSources sources_into_mesh(std::span<const AssignedAddress> addresses, unsign
 // Leaves the device with that address, or else with a placeholder: without any, Linux takes a loose rp_filter for a
 // strict one. Throws std::system_error.
 void lend_address(std::span<const AssignedAddress> addresses, unsigned tun, std::optional<wire::Address> borrowed);
+// Once the device has borrowed one. Flows that were masqueraded before would keep another device's address for good.
+void end_masquerades_without_address(std::span<const AssignedAddress> addresses, unsigned tun);
 // In this network namespace, by the socket of its zebra.
 bool is_frr_running();
 // Whether iptables-legacy may translate. Its rules are not read.
