@@ -15,4 +15,4 @@ The convict cannot prolong the wait by its word either: the alarm comes, and the
 
 **Cost.** A router that has rebooted, and whose only neighbours are convicts, needs `tally resume` to seal again. It forwards meanwhile.
 
-**A tester** read the change and found no fault, but did not play it on real routers.
+**A tester** restarted four real routers without their marks. `tally resume` at the convict refused, with `--despite-partition` it resumed only the convict, and at another router it resumed all.

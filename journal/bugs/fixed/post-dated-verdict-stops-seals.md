@@ -17,4 +17,4 @@ The check of agreement compares these seals between routers. It does **not** cou
 
 **Cost.** One more pass over the records whenever they or the late sources have changed, and only in an epoch that is skipped. The event has the level `debug`.
 
-**A tester** read the change and found no fault, but did not play it on real routers.
+**A tester** read the change and found no fault. The first tester's script holds on real routers.
