@@ -108,7 +108,7 @@ Json order_json(const pb::Order& order, const incident::Answers& all, const Json
 bool is_at_most_routers(const incident::Confirmation& found, const pb::Order& order, size_t f) {
   const size_t excused =
       order.names_size() == 1 && found.holders.size() > 1 ? std::ranges::count(found.missing, order.names(0)) : 0;
-  const size_t routers = found.holders.size() + found.missing.size() - excused;
+  const size_t routers = found.holders.size() + found.missing.size() + found.unnamed - excused;
   return found.failure.empty() &&
          found.holders.size() >= incident::quorum_of(routers, found.not_asked.convicted.size(), f);
 }
@@ -132,8 +132,9 @@ void report_answers(const incident::Answers& all, const pb::Signed& envelope, co
   report_silence(all.silent, all.answers.size());
   if (order.kind() == pb::Order::CLEAR) warn_of_blame(order, accounts);
   if (found.is_whole()) return;
-  const std::string lack =
-      fmt::format("the order is not confirmed {}, and may not count there until a link works", found.where());
+  const std::string lack = fmt::format(
+      "the order is not confirmed {}{}, and may not count there until a link works", found.where(),
+      found.unnamed > 0 ? fmt::format(", nor at {} more whose names are not known here", found.unnamed) : "");
   if (!will_do(found)) throw ControlError(lack + "; too few are known to have it, so give it again at another router");
   print_warning(lack);
 }

@@ -1,4 +1,5 @@
 """A command that changes the mesh exits with 0 only if it knows who is in the mesh, and those routers have signed."""
+import contextlib
 import json
 import shutil
 import subprocess
@@ -76,6 +77,36 @@ def test_none_is_confirmed_by_a_router_that_knows_that_it_was_removed(mesh: Smal
         reply.get("certificates", []).append(later)
 
     assert statuses(mesh, mesh.liar("e", with_the_later), "not confirmed at a, b, c, d, x and y") == [3] * 6
+
+
+def test_a_liar_that_hides_its_neighbours_certificate_confirms_nothing_without_the_folder(mesh: SmallMesh) -> None:
+    def only_its_own(request: dict[str, Any], reply: dict[str, Any]) -> None:
+        if request["command"] == "certificates":
+            reply["certificates"] = [(mesh.folder / "e/router.cert").read_bytes().hex()]
+
+    for name in "abcdx":
+        mesh.kill(name)
+    changes = [order_file(mesh), ["pardon", *pardon_of(mesh, "d"), "--despite-partition"]]
+    shutil.rmtree(mesh.keys / "routers")
+    for words in changes:
+        said = tally(*words, *mesh.sockets(mesh.liar("e", only_its_own)), check=False)
+        assert said.returncode == 3 and "not confirmed at a, b and x" in said.stderr
+
+
+def test_a_site_that_has_restarted_behind_a_cut_confirms_no_order_without_the_folder(
+        tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setenv("TALLY_KEYS", str(tmp_path / "mesh"))
+    links = ["ab", "bc", "cd", "da", "ap", "pq", "qr", "rs", "st", "tp"]
+    with contextlib.closing(SmallMesh(tmp_path, "abcdpqrst", links)) as made:
+        for name in "abcdpqrst":
+            made.kill(name)
+        for name in "pqrst":
+            made.start(name)
+        await_reach(made, "q", 5)
+        words = order_file(made)
+        shutil.rmtree(made.keys / "routers")
+        said = tally(*words, *made.sockets(*"pqrst"), check=False)
+        assert said.returncode == 3 and "not confirmed at a, nor at 3 more" in said.stderr
 
 
 @pytest.mark.parametrize("question", ["certificates", "credentials"])

@@ -11,6 +11,7 @@ struct Confirmation {
   Names missing;
   Roster not_asked;     // convicts have no say, and a router that is rekeyed catches up before it runs again
   std::string failure;  // why it is not even known who is missing
+  size_t unnamed = 0;   // more routers, beyond those that are missing: after a start behind a cut the map ends there
 
   bool is_whole() const { return missing.empty() && failure.empty(); }
   // What follows "not confirmed".

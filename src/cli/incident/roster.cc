@@ -125,12 +125,14 @@ Roster roster_of(const RosterSources& sources, const std::set<std::string>& hear
       roster.living.insert(name);
     } else if (has_key) {
       roster.rekeyed.insert(name);
+    } else {
+      ++roster.retired;
     }
   }
   return roster;
 }
 
-Roster ask_for_roster(const Mesh& mesh, const Accounts& accounts) {
+RosterSources ask_for_roster(const Mesh& mesh, const Accounts& accounts) {
   const Scrutiny& scrutiny = *accounts.scrutiny;
   RosterSources sources{.filed = certificates_in_folder(scrutiny)};
   if (scrutiny.key) sources.pardons = Credentials(*scrutiny.key, mesh.operator_key().parent_path()).pardons();
@@ -148,7 +150,13 @@ Roster ask_for_roster(const Mesh& mesh, const Accounts& accounts) {
   std::ranges::copy(accounts.silent, std::back_inserter(all.silent));
   all.require_any("who is in the mesh");
   sources.may_all_lie = all.answers.size() <= accounts.most_liars();
-  Roster roster = roster_of(sources, {heard.begin(), heard.end()});
+  return sources;
+}
+
+Roster roster_of(const RosterSources& sources, const Accounts& accounts) {
+  std::set<std::string> heard;
+  for (const Account& account : accounts.heard) heard.insert(account.name);
+  Roster roster = roster_of(sources, heard);
   for (auto* names : {&roster.living, &roster.rekeyed}) {
     std::erase_if(*names, [&](const std::string& name) {
       return stands_convicted(name, accounts) && roster.convicted.insert(name).second;

@@ -21,6 +21,7 @@ struct Roster {
   std::set<std::string> living;   // also those of which nothing is known but their names
   std::set<std::string> rekeyed;  // pardoned, and not yet seen with the new key
   std::set<std::string> convicted;
+  size_t retired = 0;  // but still linked to
 };
 
 struct RosterSources {
@@ -32,7 +33,9 @@ struct RosterSources {
 
 // All that links lead to from the routers `heard`. It knows of no convictions.
 Roster roster_of(const RosterSources& sources, const std::set<std::string>& heard);
+// With the convicts set apart.
+Roster roster_of(const RosterSources& sources, const Accounts& accounts);
 // Asks f + 1 of the routers that were heard. Throws Unreachable if none tells.
-Roster ask_for_roster(const Mesh& mesh, const Accounts& accounts);
+RosterSources ask_for_roster(const Mesh& mesh, const Accounts& accounts);
 
 }  // namespace tallymesh::incident

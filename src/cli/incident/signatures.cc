@@ -316,6 +316,13 @@ std::string Signatures::name_of(RouterId router) const {
   return fmt::format("router #{}", number(router));
 }
 
+std::vector<wire::Certificate> Signatures::certificates() const {
+  std::vector<wire::Certificate> all;
+  all.reserve(signers_.size());
+  for (const auto& [key, signer] : signers_) all.push_back(signer.certificate);
+  return all;
+}
+
 Support Signatures::weigh(const Accounts& accounts) {
   Support support;
   std::error_code denied;

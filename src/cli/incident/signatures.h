@@ -17,6 +17,7 @@ class Signatures {
   bool collect(const std::map<std::string, Names>& items_by_asker, const Accounts& accounts, Wait wait, size_t routers);
   // Of all that have been collected.
   Support weigh(const Accounts& accounts);
+  std::vector<wire::Certificate> certificates() const;
 
  private:
   struct Signer {
