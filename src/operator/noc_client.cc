@@ -183,13 +183,15 @@ ControlClient Noc::client_of(const std::string& router, const Endpoint& address,
           }};
 }
 
-void Noc::heed(const pb::Signed& pardon) {
+bool Noc::heed(const pb::Signed& pardon) {
   const auto says = wire::peek<pb::Pardon>(pardon);
-  if (!says || says->generation() == 0 || is_dead(says->router(), says->generation() - 1)) return;
-  if (!wire::open<pb::Pardon>(pardon, *operator_key())) throw ControlError("it shows a forged pardon");
+  if (!says || says->generation() == 0 || is_dead(says->router(), says->generation() - 1)) return true;
+  const auto key = operator_key();
+  if (!wire::open<pb::Pardon>(pardon, *key)) return key->disowned().contains(wire::signature_id(pardon));
   const std::scoped_lock lock(mutex_);
   uint32_t& first = first_living_[says->router()];
   first = std::max(first, says->generation());
+  return true;
 }
 
 bool Noc::is_dead(uint32_t router, uint32_t generation) {

@@ -22,8 +22,9 @@ class Noc : public std::enable_shared_from_this<Noc> {
 
   // In place of the earlier one, for open connections too.
   void trust(wire::OperatorKey operator_key);
-  // From now on, no key that this pardon has killed is taken for its router. Throws ControlError at a forgery.
-  void heed(const pb::Signed& pardon);
+  // From now on, no key that this pardon has killed is taken for its router. False at a forgery. A correct router
+  // shows none, but for those that are disowned, which it holds until it restarts.
+  bool heed(const pb::Signed& pardon);
 
  private:
   class Channel;

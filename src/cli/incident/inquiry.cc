@@ -55,7 +55,10 @@ Accounts& Inquiry::gather() {
   renew_trust();
   for (const Contact& contact : mesh_.contacts()) remembered_[contact.name].name = contact.name;
   Statuses statuses(mesh_);
+  const std::vector<Silence> untold = mesh_.ask_again_for_pardons();
   Answers all = mesh_.ask([&](const Contact& contact) {
+    if (const auto one = std::ranges::find(untold, contact.name, &Silence::router); one != untold.end())
+      throw Unreachable(one->why);
     Account& account = remembered_.at(contact.name);
     StatusReply reply = statuses.of(contact, scope_.detail);
     if (scope_.needs_ledger) require_caught_up(contact.name, reply.status);
