@@ -15,3 +15,5 @@
 **Test.** `test_a_disowned_certificate_in_the_map_hides_no_router_from_the_confirmation` in `test_after_a_theft.py`.
 
 **Cost.** A liar can have the tool check 1,024 false signatures for each list, where it was one.
+
+**Tester.** Its script holds, and its test passes with three routers of seven at 0.4.0.

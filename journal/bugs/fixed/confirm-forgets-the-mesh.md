@@ -21,10 +21,12 @@
 | pardons, to weigh signers | no key is dead | another router is asked, or no signer counts |
 | declarations | the verdict is made up | the router counts as silent; on the map, the votes decide |
 | advertisements, orders and prefixes | not proven, or cut | the same: the answer says so, or goes by the votes |
-| pardons, as a NOC connects | no key is dead | the same until it asks again, 2 s later. To the tool that looks like a mesh in which only the thief is in reach |
+| pardons, as a NOC connects | no key is dead | [it is asked again, or counts as silent](noc-misses-a-pardon.md) |
 
 **Not taken.** To page the answer, or to let the deadline grow with its length. Either lets a liar hold a command for minutes. So on such a line the command now fails, and says why. It works on a router's own host.
 
 **Test.** `test_a_question_that_fails_confirms_nothing` and the next in `test_roster.py`.
 
 **Cost.** None on a sound mesh.
+
+**Tester.** Its script holds, and 13 of the 14 tests then in `test_roster.py` fail with the programs of 0.4.0; the other is of a sound mesh. A pardon, a rotation and `key confirm` were right with three routers of seven at 0.4.0. Without the folder [a few routers still passed for the mesh](roster-ends-at-a-hidden-certificate.md).

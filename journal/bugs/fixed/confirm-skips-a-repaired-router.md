@@ -15,3 +15,5 @@
 **Test.** `test_a_new_key_is_not_confirmed_without_a_repaired_router_that_has_yet_to_start`, the next, and `-k removed` in `test_roster.py`.
 
 **Cost.** After a pardon, a rotation is confirmed only once that router is back, or with `--despite-partition`.
+
+**Tester.** Its script holds, and its test fails with the programs of 0.4.0. Nothing else was tried.

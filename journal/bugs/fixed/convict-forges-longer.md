@@ -15,3 +15,5 @@
 **Test.** `AConvictedRouter.GainsNoTimeByMakingUpALongRoute`.
 
 **Cost.** With such an `f`, one search of the map after each change of it, and only while barred packets come.
+
+**Tester.** Read the change, and found no fault. It was not tried on real routers.

@@ -15,3 +15,5 @@
 **Test.** `test_routers_that_restart_behind_a_cut_know_that_the_mesh_has_grown` in `test_roster.py`.
 
 **Cost.** None.
+
+**Tester.** Its script holds, and its test fails with the programs of 0.4.0. Nothing else was tried.

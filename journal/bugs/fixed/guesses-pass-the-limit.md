@@ -15,3 +15,5 @@
 **Test.** `test_a_login_that_has_passed_lets_no_guess_skip_the_limit` in `test_page_login.py`.
 
 **Cost.** A client that keeps no cookies pays for the password's hash at each request, and waits behind guessers. Whoever steals a user's cookie can guess that user's password without the limit, until the server restarts.
+
+**Tester.** Its script holds. Thirty clients got ten guesses a second, with or without the cookie of that user. Without a cookie, thirty clients at once with the right password got 429 for 34 of 90 requests; with it, for none.

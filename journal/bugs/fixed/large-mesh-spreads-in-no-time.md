@@ -15,3 +15,5 @@
 **Test.** `test_the_tools_tell_of_an_attack_among_66_routers`.
 
 **Cost.** In such a mesh the figure must come from the routers' events.
+
+**Tester.** Its script holds. Nothing else was tried.

@@ -15,3 +15,5 @@
 **Test.** `test_a_folder_that_is_made_again_takes_no_certificate_for_its_own` in `test_incomplete_folder.py`, with and without the private key.
 
 **Cost.** The first rotation of a folder of 0.1.0 needs `--adopt` or `--offline`. What an earlier release has already noted or kept stays so.
+
+**Tester.** Its script holds. Nothing else was tried.

@@ -15,3 +15,5 @@
 **Test.** `test_routers_that_have_their_true_certificates_back_are_on_the_map_before_the_others_restart` in `test_after_a_theft.py`.
 
 **Cost.** From its reload on, a router takes no more advertisements under the disowned certificate. Before, that began at its restart.
+
+**Tester.** Its script holds. Nothing else was tried.

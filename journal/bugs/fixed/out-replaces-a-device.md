@@ -13,3 +13,5 @@
 **Test.** `test_no_order_is_written_in_place_of_what_is_no_plain_file` in `test_operators_files.py`, on a device node that it makes itself.
 
 **Cost.** One `lstat` for each file. A link to a plain file, which used to be replaced, is refused.
+
+**Tester.** Its script holds. `evidence export` and `key new` replaced no pipe or link. A rotation and `--replace` in a folder with linked files do as in 0.4.0.

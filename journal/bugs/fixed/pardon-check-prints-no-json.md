@@ -13,3 +13,5 @@
 **Test.** `test_the_check_of_a_pardon_prints_json_after_the_router_is_back` in `test_roster.py`.
 
 **Cost.** None.
+
+**Tester.** Its script holds, and its test fails with the programs of 0.4.0. Nothing else was tried.

@@ -13,3 +13,5 @@
 **Test.** `test_a_router_that_is_off_is_not_taken_for_retired_because_it_was_once_pardoned` in `test_roster.py`.
 
 **Cost.** A retired router that is still in the mesh file is named as not confirmed, if all have restarted since and the folder is not at hand.
+
+**Tester.** Its test fails with the programs of 0.4.0. Nothing else was tried.

@@ -15,3 +15,6 @@
 **Test.** `APrefixLeavesAnOwnerThatDoesNotReloadThoughItsNewOwnerIsUnknown` and the next in `prefix_plan_test.cc`. `RemovingAnAggregateChangesNoRouterWithinIt` now expects the neighbour among those changed.
 
 **Cost.** The neighbours must reload too, and their certificates grow by about 30 bytes for each prefix. If one of them reloads before the new owner, the prefix has no owner in between, as was already so if the old owner did.
+
+**Tester.** Both tests fail without the fix. Taking 7,000 prefixes from a router grew a bare neighbour's certificate from 325 bytes to 107 kB, and filled that of a neighbour with 7,000 of its own, which `keygen` said. A second run changed nothing. Not tried with traffic.
+A second reader finds the changed test as strict: the router within the aggregate must still be unchanged.

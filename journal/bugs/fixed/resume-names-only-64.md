@@ -13,3 +13,5 @@
 **Test.** `test_resume_names_every_router_that_is_missing` in `test_roster.py`.
 
 **Cost.** While a router waits, its status has a name for each that it waits for.
+
+**Tester.** Its script holds, and its test fails with the programs of 0.4.0. Nothing else was tried.

@@ -13,3 +13,5 @@
 **Test.** `test_on_a_router_the_mesh_file_in_the_environment_does_not_make_a_noc` in `test_roster.py`.
 
 **Cost.** None.
+
+**Tester.** Its script holds, and its test fails with the programs of 0.4.0. Nothing else was tried.

@@ -13,3 +13,5 @@
 **Test.** `ARoster.IsNotSignedAgainByARunThatChangesNothing`.
 
 **Cost.** Until then routers fetch that one certificate from their neighbours.
+
+**Tester.** Its script holds, and its test fails without the fix.

@@ -13,3 +13,5 @@
 **Test.** `test_a_rotation_from_a_lost_folder_keeps_the_certificates_of_stored_rounds` in `test_link_probes.py`.
 
 **Cost.** Two short reads for each file of rounds, at a rotation.
+
+**Tester.** Its script holds. Nothing else was tried.

@@ -13,3 +13,5 @@
 **Test.** `ManyOrders.CostARouterThatLacksTheNewKeyNoLink`.
 
 **Cost.** A liar that advertises such a number is not shut out for false signatures of the operator's. Its budget of work still bounds them.
+
+**Tester.** Its script gave orders with `tally` in a mesh of which few routers run, and so now stops at status 3. A copy hands the same orders to the router's socket. A second reader finds that as strict: it shows the bug with the programs of 0.4.0, and holds with these.

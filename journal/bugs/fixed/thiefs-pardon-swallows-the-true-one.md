@@ -15,3 +15,5 @@
 **Test.** `test_the_true_pardon_outlasts_a_thiefs_pardon_of_the_same_key` in `test_after_a_theft.py`.
 
 **Cost.** Some six bytes in each later pardon. One that is signed before the rotation is still taken for a repeat, but `tally pardon` then says so, and exits with 3.
+
+**Tester.** Its script holds, and its test passes with three routers of seven at 0.4.0. A NOC [still stopped reading at the disowned pardon](noc-misses-a-pardon.md).

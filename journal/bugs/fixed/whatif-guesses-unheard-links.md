@@ -15,3 +15,5 @@
 **Test.** `test_it_finds_no_room_on_a_link_that_it_has_not_heard_of` in `test_whatif.py`.
 
 **Cost.** None from a NOC, which asks every router. With a few sockets the status is 3 more often.
+
+**Tester.** Its script holds. Nothing else was tried.
