@@ -31,6 +31,14 @@ The tests that slow a host load 20,000 or 30,000 firewall rules, and the kernel 
 
 `Host.lengthen` now loads the same rules 500 at a time. In 50 runs of those tests since, no loop waited for 0.15 s, and no such link was lost. The flood's test passed in 34 of 34 runs since its two bugs were fixed, twelve of them with pauses.
 
+## Signers that hold a map in part
+
+`test_an_answer_names_its_signers_and_their_time` failed once in the gate, as `tally show links` named three signers "in part". The test restarts x, whose links are then down for 0.3 s, and the news that they are up takes some 20 ms to reach all.
+A router that signs after it has that news no longer holds that they are down. So the answer was true, and the test had asked too soon.
+
+Over 45 such restarts, 2 of 618 questions that were put before every router had all links up got that answer, both at 0.3 s. None of the 203 later ones did.
+The test now waits for those links, and demands what it did before. No second reader has checked that change.
+
 ## What can still fail
 
 `test_it_does_so_in_time_even_if...` failed in 1 of 20 runs after that mend, with no pause: its slow router fell silent 0.4 s into the flood. That is what [repeated-floods](../bugs/open/repeated-floods.md) leaves: a router that gets under half of a core needs longer than the dead time to send one train. The test is unchanged.

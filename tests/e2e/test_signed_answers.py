@@ -62,6 +62,8 @@ def test_an_answer_names_its_signers_and_their_time(mesh: SmallMesh) -> None:
     mesh.plant("x")
     mesh.await_blame("convicted:x", at="abcdey")
     wait_until(lambda: signers(answer("explain", *mesh.sockets("d"))) == "abcdey")  # x is a convict
+    # It has restarted. While its links come up, the routers' maps differ, and some rightly sign only "in part".
+    wait_until(lambda: all(mesh.status(name)["links_up"] == len(small_mesh.LINKS) for name in small_mesh.NAMES))
     for words in QUESTIONS:
         began = time.time()
         said, reply = tally(*words, *mesh.sockets("d")), answer(*words, *mesh.sockets("d"))
