@@ -109,6 +109,19 @@ TEST_F(AWorkerApart, SaysWhenItsHoldIsFullAndRefusesNothingHoweverLongTheAnswerT
   EXPECT_EQ(collect().counts.at(0).packets, 1000);
 }
 
+TEST_F(AWorkerApart, HoldsMoreIfTheAnswerIsLateSoThatOtherCustomersAreRead) {
+  for (int packet = 0; packet < 256; ++packet) offer(2);
+  pass(5ms);
+  for (int packet = 256; packet < 8192; ++packet) {
+    ASSERT_FALSE(forwarder_.is_hold_full());
+    offer(2);
+  }
+  EXPECT_TRUE(forwarder_.is_hold_full());
+  forwarder_.execute(routes_to_far());
+  EXPECT_FALSE(forwarder_.is_hold_full());
+  EXPECT_EQ(collect().counts.at(0).packets, 8192);
+}
+
 TEST_F(AWorkerApart, GoesOnByAnOutdatedRouteThatIsInUse) {
   forwarder_.execute(routes_to_far());
   offer(2, 51);

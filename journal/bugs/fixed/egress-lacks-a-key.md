@@ -12,4 +12,4 @@
 
 **Test.** `AnEgressWithThePlanesApart.HasEveryRoutersKeyAsSoonAsItIsBackFromACrash`.
 
-**Cost.** A turn that brings many certificates takes a key exchange and a hold for each. A router with a roster pays for all in its first turn, before it has a link. That was not timed.
+**Cost.** A turn that brings many certificates takes a key exchange and a hold for each. Certificates come with advertisements, also from a roster, and a turn reads about 100 of those at most. That was not timed.

@@ -19,7 +19,10 @@ It has perfect wires and no attacker, since a run with those takes another cours
 `test_a_first_burst_waits_for_its_route_in_the_devices_queue` shows the daemon's side, with one thread for packets and with two. `AWorkerWithoutALease.RefusesNoPacketThatItsHostHasReadAlready` has the lease.
 `AWorkerApart.HoldsOnlyAFewPacketsAndNotForLongAndCountsTheRest` asked for the refusals, and now has its opposite in its place.
 
-**Cost.** While the hold is full, the ingress's other customers wait for one turn of the control plane, and lose packets if 4,096 come in that time. With the planes together, the records of 60 random scenarios are the same as before.
+**Tried by a tester.** On real routers, with four cold egresses beside a flow of 40,000 packets/s: a dead egress, reloads, two threads for packets and a control thread at nice 19 lost nothing that could be delivered, and the hold never stayed full.
+A stall of the control thread did: see [cold-burst-stops-a-busy-flow](cold-burst-stops-a-busy-flow.md). A second reader found the changed tests sound: the old ones asked for the bug, or for rules that are gone, and the simulator's customers wait only with the planes apart.
+
+**Cost.** While the hold is full, the ingress's other customers wait, and lose packets if 4,096 come in that time. With the planes together, the records of 60 random scenarios are the same as before.
 
 No slowing of the packet's path could be measured. Two routers on three cores of a busy EPYC host, built without the profile, carried 200,000 packets/s of 200 bytes. Old and new ran in turn, three times. This is the CPU time for each packet, in ns, with the kernel's:
 

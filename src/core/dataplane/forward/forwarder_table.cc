@@ -73,17 +73,21 @@ std::optional<RouterId> Forwarder::first_hop_of(Bytes packet) {
 }
 
 void Forwarder::hold_back(Offer& offer) {
-  held_.push_back({offer, Buffer(offer.packet.begin(), offer.packet.end())});
-  held_.back().offer.was_held = true;
+  std::vector<Held>& waiting = held_[*offer.egress];
+  waiting.push_back({offer, Buffer(offer.packet.begin(), offer.packet.end())});
+  waiting.back().offer.was_held = true;
+  if (++held_packets_ == kFullHold) hold_filled_ = context_.clock.now();
   offer.egress.reset();
 }
 
 // In their order, and before any later packet. One whose prefix has changed hands meanwhile may be held again.
 void Forwarder::release_held(RouterId egress) {
-  if (held_.empty()) return;
-  for (Held& held : std::exchange(held_, {})) {
+  const auto waiting = held_.extract(egress);
+  if (!waiting) return;
+  held_packets_ -= waiting.mapped().size();
+  for (Held& held : waiting.mapped()) {
     held.offer.packet = held.packet;
-    held.offer.egress == egress ? take(std::span(&held.offer, 1)) : held_.push_back(std::move(held));
+    take(std::span(&held.offer, 1));
   }
 }
 
