@@ -12,4 +12,6 @@
 
 **Test.** `AWorkerWithoutALease.GetsNoneFromATurnThatCouldDoNothing`. The wait without sleep is the daemon's, and only the tester's script, which takes a minute under ptrace, has shown it.
 
+**Tried by a tester.** On real routers, 12 s of random stalls of 20 to 600 ms gave no verdict. The only loss was what such an ingress sheds, as much as before. A SIGTERM during a stall ended the router cleanly.
+
 **Cost.** After a stall of its own, the control thread spins until the worker's turn ends: about 1 ms, and 100 ms at most.

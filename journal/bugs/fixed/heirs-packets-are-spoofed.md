@@ -15,6 +15,9 @@ To ask whether a router has been removed walks all that is out of reach behind i
 
 **Test.** `ThePlanesApartOnSeed`, whose prefixes overlap and whose bursts have heirs' and forged sources. `AWorkerApart.LeavesAnOwnerItsAddressesUntilItHearsThatItIsGone` had asked for the guess after a second, and now forbids it. Two tests of the rules that are gone went with them.
 
+**Tried by a tester.** On real routers, an owner was killed, restarted, drained and stopped, and the other end was reloaded and restarted. Packets to and from the inherited prefix fared exactly as with one thread.
+A second reader agreed that the two deleted tests were of rules that are gone.
+
 **Cost.** The control thread of a router with a TUN device searches the shortest paths at each revision of the routes, also while it has no traffic, and walks the route to each owner. With every router an owner, search and walks took 0.002 ms for 16 routers, 0.23 ms for 640, and 2.4 ms for a grid of 3,192 that is 111 hops across, whose routes are revised every 96 ms at most. With all out of reach they took 0.65 and 1.0 ms for those two.
 Routers without a device, or with one thread, pay nothing.
 That an owner cannot deliver reaches such a worker with the next revision, as a failed link does: up to 20 ms later in a small mesh, and 0.5 s in a storm.

@@ -13,4 +13,6 @@ A thread that stalls while it has the lock stops the worker, as it must.
 
 **Test.** `AWorkerLock.LetsTheWorkerGoOnIfTheControlPlaneStallsWhileItWantsIt`, which never ends without the fix.
 
+**Tried by a tester.** On real routers, a control thread at nice 19 shared its core with a busy process for 10 s. A flow of 40,000 packets/s lost nothing, and 14,463 packets before the fixes of the planes (one run each). The worker was not saturated.
+
 **Cost.** While the control thread is stalled, the worker loses a tenth of its time. One that takes over 2 ms to wake may need several offers.

@@ -15,4 +15,7 @@ To leave out the small datagrams was weighed, and not built. One large datagram 
 
 **Test.** `ABacklog.ThatALongPauseHasLeftSetsNoLimitHoweverSlowlyItIsRead`, and two beside it for a true flood after a pause. Their fixture now empties the socket once, as a router that is running has.
 
+**Tried by a tester.** On real routers, pauses of 0.45 s, just too short for the new rule, and of 1.5 s set no limit at a hub with 60 neighbours. A true flood with repeated pauses was not tried.
+A second reader found the fixture's change sound, but no test has a backlog straight after a start.
+
 **Cost.** A flood that meets a router just after such a gap is pressed back 0.6 s later, and only once what came before has been read.
