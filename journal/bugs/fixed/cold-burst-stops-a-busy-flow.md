@@ -1,6 +1,6 @@
 # cold-burst-stops-a-busy-flow: while the control thread was late, one customer's first burst made the others lose packets
 
-**State:** fixed for bursts of under 8,192 packets. It was in no release.
+**State:** fixed. It was in no release.
 
 **Found by.** A tester, on real routers, while trying the fix of [first-burst-is-refused](first-burst-is-refused.md).
 
@@ -16,4 +16,4 @@ A hold of 8,192 from the start was weighed, and not built. It is emptied while t
 
 **Test.** `AWorkerApart.HoldsMoreIfTheAnswerIsLateSoThatOtherCustomersAreRead`. No second tester has tried this fix.
 
-**Cost.** A late answer can cost the memory of 8,192 packets, which then leave at once. Beyond that number all customers wait again: the worker cannot read past a packet without keeping it or dropping it.
+**Cost.** A late answer can cost the memory of 8,192 packets, which then leave at once. Beyond that number all customers wait again, and lose packets once the device's queue is full, where 0.4.0 dropped only those that lacked a route. The worker cannot read past a packet without keeping it or dropping it.
