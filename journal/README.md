@@ -94,6 +94,7 @@ Speed: [where-the-time-goes](runs/where-the-time-goes.md), [collapse](decisions/
 | [equal-parts.md](decisions/equal-parts.md) | A claim gets its third of a thin link, and takes nothing from a modest ingress | Stands. Amends [claimants](decisions/claimants.md) |
 | [acquittals.md](decisions/acquittals.md) | Copies of the victim's packets acquit any suspect, within a budget | Stands. Amends [suspicion](decisions/suspicion.md) |
 | [false-suspects.md](decisions/false-suspects.md) | Two regressions traced, three rules that remember harm not kept, and the random runs' failures by cause | Stands. Amends [acquittals](decisions/acquittals.md) |
+| [stretches.md](decisions/stretches.md) | Harm is evidence about a stretch, and the ingress avoids a few routers that explain them all | Stands. Amends [suspects](decisions/suspects.md) |
 | [one-set-of-rules.md](decisions/one-set-of-rules.md) | Steering has the same rules at every size | Stands |
 | [rails.md](decisions/rails.md) | Thirteen ways to spread a trunk, and 3,200 routers with the best | Stands |
 | [short-steps.md](decisions/short-steps.md) | What made steps long at 3,200 routers, and the hub as sites return | Stands |

@@ -82,6 +82,8 @@ Designs that were built and lost, or were not finished. Each lies beside the pag
 | [rails-model.patch](decisions/rails-model.patch) | 4079fcbe |
 | [short-steps-good-news.patch](decisions/short-steps-good-news.patch) | 5ebefdb3 |
 | [starved-routers.patch](decisions/starved-routers.patch) | 2deb9057 |
+| [stretches-scores.patch](decisions/stretches-scores.patch) | f5a8072e |
+| [stretches-smallest.patch](decisions/stretches-smallest.patch) | 8aba3c86 |
 | [summary-backlogs-excuse.patch](decisions/summary-backlogs-excuse.patch) | 1ea071e4 |
 | [suspicion-one-table.patch](decisions/suspicion-one-table.patch) | b1e4cc9a |
 | [suspicion-three-rules.patch](decisions/suspicion-three-rules.patch) | 0380d5c7 |
