@@ -106,6 +106,26 @@ TEST_F(DatabaseTest, IsNotSetBackByAWholeCopyThatALossOfPowerHasLeftBehind) {
   EXPECT_EQ(started.entries(), (Entries{{"a", "2"}}));
 }
 
+// A loss of power leaves the copy behind, and so does a time on release 0.4.0, which also takes off the total.
+TEST_F(DatabaseTest, TakesFromAnOldWholeCopyOnlyWhatIsDamagedAndHasNotChangedSince) {
+  for (const char* since : {"", "DELETE FROM total", "DROP TABLE total"}) {
+    const TempFolder state;
+    const fs::path store = state / "store.db";
+    Database(state.path()).write({{"aside/changed", "1"}, {"aside/ended", "1"}, {"aside/hit", "its value"}});
+    const std::string behind = read_file(state / "store.db-whole");
+    Database(state.path()).write({{"aside/changed", "2"}, {"aside/ended", ""}});
+    write_file(state / "store.db-whole", behind);
+    sqlite3* handle = nullptr;
+    ASSERT_EQ(sqlite3_open(store.c_str(), &handle), SQLITE_OK);
+    EXPECT_EQ(sqlite3_exec(handle, since, nullptr, nullptr, nullptr), SQLITE_OK);
+    sqlite3_close(handle);
+    for (size_t at = 0; (at = read_file(store).find("its value")) != std::string::npos;) overwrite(store, at, 1);
+    const Database started(state.path());
+    EXPECT_THAT(started.damage(), testing::HasSubstr("checksum"));
+    EXPECT_EQ(started.entries(), (Entries{{"aside/changed", "2"}, {"aside/hit", "its value"}})) << since;
+  }
+}
+
 TEST_F(DatabaseTest, KeepsItsWholeCopySmall) {
   Database database(folder.path());
   for (int n = 0; n < 30; ++n) database.write({{"large", std::string(100'000, static_cast<char>(n))}});

@@ -1,6 +1,8 @@
 #include "daemon/store/journal.h"
 
 #include <gmock/gmock.h>
+#include <linux/magic.h>
+#include <sys/statfs.h>
 
 #include "daemon/store/store.h"
 #include "daemon/store/sync_count.h"
@@ -54,7 +56,9 @@ TEST_F(AStoresJournal, TakesAVerdictWithOneSync) {
     store.write(2, "aside/note", "1");
   });
   store.await_records(1h);
-  EXPECT_EQ(syncs_counted() - syncs, Journal::writes_in_place(folder_.path()) ? 1 : 2);
+  struct statfs disk = {};
+  ASSERT_EQ(::statfs(folder_.path().c_str(), &disk), 0);
+  EXPECT_EQ(syncs_counted() - syncs, disk.f_type == EXT4_SUPER_MAGIC ? 1 : 2);
   EXPECT_THAT(after_crash().entries, testing::IsSupersetOf(Entries{{"finding/1.1/x", "1"}, {"aside/note", "1"}}));
 }
 

@@ -99,7 +99,9 @@ class Database::Connection {
   // A later log over an earlier file can look sound, and lack the commits between them.
   bool has_its_total() {
     bool has = true;
-    run("SELECT id, sum FROM total", {}, [&](const auto&, const auto& sum) { has = sum == total_of_sums(); });
+    run("SELECT name, type FROM sqlite_master WHERE name = 'total'", {}, [&](const auto&, const auto&) {
+      run("SELECT id, sum FROM total", {}, [&](const auto&, const auto& sum) { has = sum == total_of_sums(); });
+    });
     return has;
   }
 

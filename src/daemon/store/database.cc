@@ -8,7 +8,6 @@
 #include <array>
 #include <asio/packaged_task.hpp>
 #include <asio/post.hpp>
-#include <functional>
 
 #include "base/codec.h"
 #include "control/ledger/ledger.h"
@@ -144,19 +143,20 @@ void Database::read_or_salvage() {
   const fs::path copy = with_suffix(file_, ".readable");
   sync_counted(folder_);
   const bool has_bad_blocks = copy_if_unreadable(file_, copy);
+  std::optional<Entries> sums;
   try {
     if (has_bad_blocks) throw Damaged("a part of it cannot be read");
     if (fs::exists(file_)) read();
   } catch (const Damaged& error) {
     damage_ = error.what();
-    salvage(has_bad_blocks ? copy : file_);
+    sums = salvage(has_bad_blocks ? copy : file_);
   }
   for (const auto* suffix : {"", "-wal"}) fs::remove(with_suffix(copy, suffix));
   if (!fs::exists(file_) && count_.read().value_or(0) != 0) damage_ = "store.db is missing";
-  const Progress sound = damage_.empty() ? progress_ : Progress();
+  const Progress known = damage_.empty() || sums ? progress_ : Progress();
   replay_journal();
   if (damage_.empty() && progress_.is_behind(count_.read().value_or(progress_.commits))) damage_ = kLostCommits;
-  if (!damage_.empty()) take_whole_copy(sound);
+  if (!damage_.empty()) take_whole_copy(known, sums.value_or(Entries()));
   take_spares();
   if (!damage_.empty()) progress_ = {};
 }
@@ -174,10 +174,17 @@ void Database::replay_journal() {
   }
 }
 
-// After a loss of power the copy may be behind the journal.
-void Database::take_whole_copy(Progress sound) {
-  const auto commits = whole_.commits_after(sound);
-  for (const Journal::Commit& commit : commits) remember(commit.changes);
+// After a loss of power, or a time on release 0.4.0, the copy may be behind the store and the journal. So of its
+// commits up to `known`, only such values count as the store has the checksum of.
+void Database::take_whole_copy(Progress known, const Entries& sums) {
+  const auto is_outdated = [&](const Entries::value_type& one) {
+    return !sums.contains(one.first) || sums.at(one.first) != sum_of_entry(one.first, one.second);
+  };
+  auto commits = whole_.commits_after({});
+  for (Journal::Commit& commit : commits) {
+    if (!known.is_behind(commit.progress.commits)) std::erase_if(commit.changes, is_outdated);
+    remember(commit.changes);
+  }
   if (!commits.empty() && commits.back().progress.is_behind(progress_.commits)) remember(ahead_);
 }
 
@@ -211,11 +218,12 @@ void Database::read() {
   connection.run("SELECT key, sum FROM sums", {}, [&](const auto& key, const auto& sum) {
     if (drop_if_damaged(key, sum)) throw Damaged(fmt::format("the entry {:?} fails its checksum", key));
   });
-  if (schema.contains("total") && !connection.has_its_total()) throw Damaged("its pages are from different times");
+  if (!connection.has_its_total()) throw Damaged("its pages are from different times");
 }
 
-// Reads from each end up to the damage. What the rows hold is for the router to check.
-void Database::salvage(const fs::path& file) {
+// Reads from each end up to the damage. What the rows hold is for the router to check. Returns the checksums, if they
+// are all there and fit together.
+std::optional<Entries> Database::salvage(const fs::path& file) {
   for (const std::string order : {"ASC", "DESC"}) {
     try {
       Connection connection(file);
@@ -231,9 +239,11 @@ void Database::salvage(const fs::path& file) {
   try {
     Connection connection(file);
     connection.run("PRAGMA writable_schema = ON");
-    connection.run("SELECT key, sum FROM sums", {}, std::bind_front(&Database::drop_if_damaged, this));
+    Entries sums;
+    connection.run("SELECT key, sum FROM sums", {}, [&](auto key, auto sum) { drop_if_damaged(key, sums[key] = sum); });
+    return connection.has_its_total() ? std::optional(std::move(sums)) : std::nullopt;
   } catch (const Damaged&) {
-    return;  // the alarm is raised already
+    return std::nullopt;  // the alarm is raised already
   }
 }
 

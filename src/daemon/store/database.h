@@ -53,10 +53,10 @@ class Database {
   void read_or_salvage();
   void read();
   bool drop_if_damaged(const std::string& key, const std::string& sum);
-  void salvage(const std::filesystem::path& file);
+  std::optional<Entries> salvage(const std::filesystem::path& file);
   Progress next_commit();
   void replay_journal();
-  void take_whole_copy(Progress sound);
+  void take_whole_copy(Progress known, const Entries& sums);
   void take_spares();
   void remember(const Entries& changes);
   std::future<bool> keep_spares(const Entries& changes, bool may_wait);
