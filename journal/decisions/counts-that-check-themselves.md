@@ -22,7 +22,7 @@ Only the last was built.
 4. **The harm is in the note,** and each start hands it to the router. So the store's is a cache.
 5. **A holder has so many bytes of each file.** That replaces the position, the list of late counts, the digest of the recovered files and the daemon's guess whether it had lost its store. The newest file goes first, so new counts do not wait for a copy that is being made again.
 
-`customers.names` is not listed, as no copy can restore it. An older one makes an answer claim less. With none, the present names pass for old ones, as after an upgrade from a release that kept none.
+`customers.names` is not listed, as no copy can restore it. An older one makes an answer claim less, and so does [a lost one](../bugs/fixed/lost-names-pass-for-old.md).
 
 ## The test
 
@@ -41,4 +41,4 @@ One router with 28 days of one customer: 1.2 million records in 55 MB. CPU secon
 
 The start's reading is on the files' thread, and holds up no packet.
 
-Pages and messages are as they were, so either end may be of 0.4.0. Each release takes the other's note for none, which costs one fetch of everything. New counts wait for that fetch: up to five minutes on a link of 200 Mbit/s or more, and ten times as long at 20.
+Pages and messages are as they were, so either end may be of 0.4.0. Each release takes the other's note for none, which costs one fetch of everything. [New counts wait for that fetch](../bugs/open/new-counts-wait-for-a-fetch.md): up to five minutes on a link of 200 Mbit/s or more, and ten times as long at 20.

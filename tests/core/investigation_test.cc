@@ -4,6 +4,7 @@
 #include "control/steer/suspects.h"
 #include "core/chain.h"
 #include "core/keeper.h"
+#include "known_bug.h"
 
 namespace tallymesh::audit {
 namespace {
@@ -345,6 +346,21 @@ TEST(WhoWasHurt, HasNoPacketAsDroppedThatWasRepeated) {
     EXPECT_EQ(harm.cause, has_link_failed ? count::Cause::kLinkFailure : count::Cause::kUnexplained);
     EXPECT_EQ(std::pair(harm.packets[0], harm.unreported), std::pair(uint64_t{1}, uint64_t{1}));
   }
+}
+
+TEST_F(AnInvestigation, CallsNoRepeatedPacketDroppedThatItHasTraced) {
+  const Buffer frame = chain_.packet();
+  chain_.carry(frame, 0, 2);
+  const wire::RouteHeader header = wire::RouteHeader::parse(frame).value();
+  count::Damage loss{Kind::kDropped, {CustomerId{7}}, header.run, header.sequence, header.time};
+  loss.is_repeated = true;
+  investigation_.on_damage(chain_.whole(), loss);
+  chain_.wait(1s);
+  const auto rows = investigation_.worst_harm(10);
+  ASSERT_THAT(rows, SizeIs(1));
+  const Harm& harm = std::get<Harm>(rows[0]);
+  EXPECT_EQ(harm.unreported, 1);
+  known_bug("traced-resend-is-dropped", [&] { EXPECT_EQ(harm.packets[0], 0); });
 }
 
 TEST_F(AnInvestigation, PlacesNoLossFromBeforeAPause) {

@@ -7,6 +7,7 @@
 #include "daemon/customers/copy_owner.h"
 #include "daemon/customers/copy_shelf.h"
 #include "daemon/store/state_files.h"
+#include "known_bug.h"
 #include "operator/files.h"
 #include "temp_folder.h"
 
@@ -403,6 +404,31 @@ TEST_F(ACopy, TellsAnOlderDiskOfNoNewName) {
   count(1020);
   EXPECT_EQ(sent(), 300);
   EXPECT_EQ(files->read("acme", 0, 1e9).named_from, 0);
+}
+
+TEST_F(ACopy, LetsNoNewPrefixPassForAnOldOneIfTheNamesAreLost) {
+  count(1000);
+  std::filesystem::remove(disk / "customers.names");
+  customers = {customer_at("acme", "10.1.8.0/24")};
+  start();
+  count(1010);
+  EXPECT_EQ(files->read("acme", 0, 1e9).named_from, 1010);
+  lose_disk();
+  count(1020);
+  EXPECT_EQ(files->read("acme", 0, 1e9).named_from, 1010);
+}
+
+TEST_F(ACopy, OfNewCountsLeavesWhileAllIsFetchedOverAThinLink) {
+  for (int n = 0; n < 10; ++n) count(1000 + 10 * n);
+  const uintmax_t before = held_by(kHolders[0]);
+  lie = [this](const auto&) { silent = {kHolders.begin(), kHolders.end()}; };  // one answer a minute
+  lose_disk();
+  for (int n = 0; n < 3; ++n) {
+    silent.clear();
+    count(2000 + 10 * n);
+  }
+  EXPECT_EQ(sent(0, 1500), 400) << "the fetch is under way";
+  known_bug("new-counts-wait-for-a-fetch", [&] { EXPECT_GT(held_by(kHolders[0]), before); });
 }
 
 TEST_F(ACopy, OfNewCountsGoesOnToAHolderThatKeepsLosingItAndAnotherGetsAll) {

@@ -8,6 +8,7 @@ import time
 from pathlib import Path
 
 import pytest
+from known_bug import known_bug
 from namespaces import eventually, needs_root, needs_strace
 from plain_mesh import BIN, ROOT, Machine, Mesh, Router
 from test_complaint import explain, figures, metrics, send_as_acme
@@ -125,6 +126,17 @@ def test_a_router_on_a_clone_of_anothers_disk_counts_nothing_of_it_and_erases_no
 
 
 @needs_strace
+def test_a_clone_of_an_earlier_releases_disk_counts_nothing_twice(pair: Mesh) -> None:
+    pair.keygen()
+    for router in pair:
+        shutil.copytree(ROOT / "tests/data/counts-0.2.0", router.state)
+        router.start()
+    original, clone = (router.ask("customer", name="acme")["sent"] for router in pair)
+    assert original
+    with known_bug("early-clone-doubles-the-counts"):
+        assert clone == []
+
+
 def test_the_gap_of_a_restart_lasts_until_packets_can_be_counted(pair: Mesh) -> None:
     a, _ = pair
     pair.keygen()

@@ -68,8 +68,18 @@ CustomerFiles::CustomerFiles(fs::path folder, uintmax_t most_bytes, const std::v
     : folder_(std::move(folder)),
       most_bytes_(most_bytes),
       owner_(owner),
-      names_(names_file(), customers),
+      names_(names_file(), customers, were_names_kept()),
       next_id_(short_digest_of(as_text(fresh_secret()))) {}
+
+// Each release that gives records an id writes the names first.
+bool CustomerFiles::were_names_kept() const {
+  std::error_code error;
+  bool were_kept = fs::exists(names_file(), error) || error;
+  for (const fs::path& file : oldest_first()) {
+    if (!were_kept) read_records(counts_in(file), owner_, [&](const auto& counts) { were_kept |= counts.has_id(); });
+  }
+  return were_kept;
+}
 
 // 0 if it has none.
 uint64_t CustomerFiles::number_of(const fs::path& file) {

@@ -79,6 +79,7 @@ class CustomerFiles {
   static uint64_t number_of(const std::filesystem::path& file);
   std::vector<std::filesystem::path> oldest_first() const;
   std::filesystem::path names_file() const { return folder_ / "customers.names"; }
+  bool were_names_kept() const;
   void begin_file();
   void write_names();
   void forget(const std::vector<std::filesystem::path>& removed);

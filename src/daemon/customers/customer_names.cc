@@ -13,7 +13,7 @@ namespace {
 
 using StoredNames = std::map<std::string, std::map<std::string, Json>>;
 
-// If it is damaged, every prefix is new.
+// If it is damaged or lost, every prefix is new.
 StoredNames names_in(const std::filesystem::path& file) try {
   return Json::parse(read_file(file)).get<StoredNames>();
 } catch (const std::exception&) {
@@ -26,9 +26,8 @@ uint64_t digest_of_name(const std::string& customer, const std::string& prefix) 
 
 }  // namespace
 
-CustomerNames::CustomerNames(const std::filesystem::path& file, const std::vector<Customer>& customers) {
-  std::error_code error;
-  if (!std::filesystem::exists(file, error) && !error) {
+CustomerNames::CustomerNames(const std::filesystem::path& file, const std::vector<Customer>& customers, bool was_kept) {
+  if (!was_kept) {
     names_ = names_for(customers, {});
     has_changed_ = true;
     return;

@@ -22,8 +22,9 @@ class CustomerNames {
   };
   static constexpr uint64_t kNextFile = UINT64_MAX;
 
-  // With no file, nothing has been counted, or only by a release that kept none: `customers` then pass for old ones.
-  CustomerNames(const std::filesystem::path& file, const std::vector<Customer>& customers);
+  // If no file was ever kept, nothing has been counted, or only by an early release: `customers` then pass for old
+  // ones.
+  CustomerNames(const std::filesystem::path& file, const std::vector<Customer>& customers, bool was_kept);
 
   // What is new counts from kNextFile, until the next call of begin().
   void configure(const std::vector<Customer>& customers);
