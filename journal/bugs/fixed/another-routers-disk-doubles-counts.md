@@ -14,3 +14,5 @@ A folder of an earlier release names none, and goes to the first router whose li
 **Test.** `test_a_router_on_a_clone_of_anothers_disk_counts_nothing_of_it_and_erases_nothing`, and `AnyFilesPutBack.LeaveTheTotalsAndTheHarmTrue`.
 
 **Cost.** Six bytes in each record. A router that is removed and added under another name has a new id, and cannot be told from a clone. Its earlier counts stay on the disk, and its answers say from when it has any.
+
+**Tried by a tester.** Its script holds. Over 100 random restarts, lost disks and old disks of an owner or a holder, each into 0.4.0 or the new program, lost and doubled nothing, raised no alarm, and left no copy growing.

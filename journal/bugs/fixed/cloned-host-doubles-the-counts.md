@@ -13,3 +13,5 @@
 **Test.** `test_a_router_on_a_clone_of_anothers_disk_counts_nothing_of_it_and_erases_nothing`.
 
 **Cost.** The same.
+
+**Tried by a tester.** Its test passes. [A clone from before the upgrade](../open/early-clone-doubles-the-counts.md) is still counted twice.

@@ -14,3 +14,5 @@ The next neighbour is used after those 50 s too, in place of 100.
 **Test.** `ACopy.GoesOnAfterARequestWasDropped`.
 
 **Cost.** A few bytes a minute to a silent holder.
+
+**Tried by a tester.** The change was read, and holders were restarted and wiped at random with no loss. No request was dropped on purpose.

@@ -13,3 +13,5 @@
 **Test.** `test_a_desk_whose_clock_is_fast_is_told_that_counts_are_missing`.
 
 **Cost.** None.
+
+**Tried by a tester.** The change was read, and its script holds on real routers.

@@ -13,3 +13,5 @@
 **Test.** `test_the_gap_of_a_restart_lasts_until_packets_can_be_counted`.
 
 **Cost.** None.
+
+**Tried by a tester.** The change was read, and its script holds on real routers.

@@ -14,3 +14,5 @@ To charge the ration by bytes, as the tester proposed, was not built: a liar may
 **Test.** `ACopy.OfNewCountsGoesOnToAHolderThatKeepsLosingItAndAnotherGetsAll`, and `test_counts_from_a_backup_and_a_neighbours_copy_outlast_a_loss_of_power`.
 
 **Cost.** One sync for each page, on the holder's thread for copies. A lying owner can cause 16 a second, one at a time.
+
+**Tried by a tester.** Its script holds, and so do random losses of a holder's disk. [New counts wait for a full fetch](../open/new-counts-wait-for-a-fetch.md).

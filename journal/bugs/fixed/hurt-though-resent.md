@@ -13,3 +13,5 @@
 **Test.** `WhoWasHurt.HasNoPacketAsDroppedThatWasRepeated`.
 
 **Cost.** One look-up for each lost packet.
+
+**Tried by a tester.** Its script holds. The traced packet is now [an open bug](../open/traced-resend-is-dropped.md).

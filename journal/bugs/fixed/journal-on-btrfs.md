@@ -13,3 +13,5 @@
 **Test.** `AStoresJournal.SyncsBothFilesWhereBlocksMayMove`. `TakesAVerdictWithOneSync` asserts one sync on ext4, as before, and two if the test's folder is on another file system.
 
 **Cost.** A second sync for each flooded commit, on any file system but ext4. That was not timed. The spare copy in `commits` is still not durable at once there, which matters only if both files are lost, or to release 0.3.0.
+
+**Tried by a tester.** Only read, not run on Btrfs. `TakesAVerdictWithOneSync` had become looser: it asked the product how many syncs to expect. It now asks the kernel for the file system.

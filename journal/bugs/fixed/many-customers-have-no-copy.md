@@ -16,3 +16,5 @@ Records of that size that 0.4.0 wrote are still not copied. At that load its fil
 **Test.** `ACopy.HoldsAMinuteOfMoreCustomersThanFitIntoAPageAndMissesAnyPartOfIt` and `ACopy.OfLargeRecordsThatOutgrowsItsRoomKeepsTheLatest`.
 
 **Cost.** 0.4.0 adds such parts up rightly, but names their span as a gap.
+
+**Tried by a tester.** The change was read, and its script holds on real routers.

@@ -13,3 +13,5 @@
 **Test.** `AStoresJournal.AndTheSpareCopiesEachKeepBlameFromAStoreThatIsMissingAndThatIsDamage`. It replaces `BringsNothingIntoAStoreThatWasDeleted`, which asserted the loss. What that guarded against, a part that passes for the whole, is asserted instead.
 
 **Cost.** None. To start afresh with no alarm, remove `commits` and the journal too.
+
+**Tried by a tester.** 60 kills at random moments of a start, a third on an empty disk and some of release 0.4.0, raised no false alarm. A loss of power in the first commit was not tried. As second reader: the new test is as strict as the one that it replaces.

@@ -14,3 +14,5 @@
 **Test.** `EventLog.WritesAPardonOnceForEachFolderHoweverOftenItIsRecorded`. The change to `failing` has no test, as that would have to wait on the clock.
 
 **Cost.** The daemon keeps a second copy of each pardon in memory. A `.pardons` folder that is deleted under a running router is filled again at the next start, and no longer by the next pardon.
+
+**Tried by a tester.** Its script holds with 640 pardons, and `test_pardons.py` passes. A slow disk was not tried.

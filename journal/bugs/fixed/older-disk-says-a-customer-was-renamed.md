@@ -13,3 +13,5 @@
 **Test.** `ACopy.TellsAnOlderDiskOfNoNewName`.
 
 **Cost.** Eight bytes of memory for each customer's prefix.
+
+**Tried by a tester.** Its script holds. [A lost file of names](lost-names-pass-for-old.md) claimed too much, which is fixed.

@@ -13,3 +13,5 @@
 **Test.** `AnyFilesPutBack.LeaveTheTotalsAndTheHarmTrue`, `ACopy.GivesBackAFileThatGoesWhileItsOwnerRuns` and `ACopy.IsSentOnlyWhatIsNewAlsoAfterARestart`. The last took "no harm came back" for "nothing was fetched", and now counts the pages.
 
 **Cost.** Each start reads the files of counts, on their own thread. The first start after the upgrade fetches and sends everything once.
+
+**Tried by a tester.** Its script holds. As second reader: `IsSentOnlyWhatIsNewAlsoAfterARestart` is as strict, since it now counts the fetched pages themselves.

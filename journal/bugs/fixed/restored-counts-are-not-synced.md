@@ -13,3 +13,5 @@
 **Test.** `test_counts_from_a_backup_and_a_neighbours_copy_outlast_a_loss_of_power`.
 
 **Cost.** One sync for each file at a start, which nothing but a stop waits for.
+
+**Tried by a tester.** The change was read, and its test passes on real routers. Nothing more was tried.

@@ -30,4 +30,7 @@ The earlier tests of damage now remove the new file first, or it would hide a fa
 | 10,000, after | 553, 580, 621 | 166, 183, 187 | 122, 181, 131 |
 
 The file takes up to twice the store's size and 1 MiB, and is not kept while the disk has under 64 MiB free. A backup is then as it was.
-If the store is damaged and power was lost too, the file may be some seconds behind, and its older values then win over what was salvaged. The store counts as torn, so the neighbours supply the rest.
+If the store's checksums are damaged and power was lost too, the file may be some seconds behind, and its older values then win over what was salvaged. The store counts as torn, so the neighbours supply the rest.
+
+**Tried by a tester.** 83 slow backups in random orders, about half across a stop or a kill, each had the last confirmed drain or its end. 25 were called damaged. An old `store.db-whole` [undid later changes](stale-whole-copy-undoes-changes.md), which is fixed.
+As second reader: the tests that remove the file are as strict as before, but none damaged a store beside an old one. Not tried: a copy of `store.db` made within a checkpoint, with the new header and old pages, might look sound.

@@ -14,3 +14,5 @@ To close answered rounds first, as the tester proposed, was not built: a box tha
 **Test.** `ABox.ThatDropsEveryProbeHasLostThemAllThoughItReplaysOpenings`.
 
 **Cost.** Up to 64 more rounds in memory for each probed circuit.
+
+**Tried by a tester.** The change was read, and `test_link_probes.py` passes.
