@@ -74,6 +74,23 @@ TEST(AGuess, ExplainsManyLongStretchesThatShareNothing) {
   EXPECT_THAT(guess_for(incidents), testing::SizeIs(incidents.size()));
 }
 
+TEST(AGuess, IsNotSoughtWhileThereIsNoWayAtAll) {
+  size_t asked = 0;
+  const auto none = [&](const Guess&) { return ++asked == 0; };
+  EXPECT_THAT(explain({Stretch(placed(route({0, 1, 7, 99}), 1))}, none), testing::IsEmpty());
+  EXPECT_EQ(asked, 1);
+}
+
+TEST(TheStretches, MakeASuspectAgainOfARouterWhoseTroubleCameAgainBeforeARestart) {
+  Suspects before;
+  before.add({.route = route({0, 1, 7, 99}), .when = Instant(1h)});
+  before.add({.route = route({0, 7, 2, 99}), .when = Instant(1h + 5s)});
+  Suspects after;
+  for (const audit::Incident& incident : before.incidents()) after.recall(incident);
+  EXPECT_EQ(after.all(), routers({7}));
+  EXPECT_EQ(before.all(), routers({7}));
+}
+
 TEST(TheStretches, AreKnownAgainAfterARestart) {
   Suspects before;
   before.add(placed(route({0, 1, 7, 99}), 1, Instant(1h)));

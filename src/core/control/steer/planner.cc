@@ -103,8 +103,8 @@ bool Planner::works(const Bucket& bucket) const {
 }
 
 bool Planner::is_a_gamble(const Route& route, const Bucket& bucket) {
-  const auto last_resorts = [&](const Route& one) { return table_.common().of(one) / routing::kDrained; };
-  return suspects_.adds_any(route, bucket.route) && works(bucket) && last_resorts(bucket.route) <= last_resorts(route);
+  return suspects_.adds_any(route, bucket.route) && works(bucket) &&
+         last_resorts_on(bucket.route) <= last_resorts_on(route);
 }
 
 void Planner::begin_shunning() {

@@ -32,6 +32,8 @@ class Planner {
   routing::Penalty risk(const Route& route);
   // The same without our own suspects.
   routing::Penalty public_risk(const Route& route) { return table_.common().of(route) / routing::kShared; }
+  // The part of that which is drained, `lossy` or worse.
+  routing::Penalty last_resorts_on(const Route& route) { return table_.common().of(route) / routing::kDrained; }
   // By risk, and by what is `unstable`.
   bool is_as_safe(const Route& route, const Route& other);
   // Whether it carries traffic, which loses little and has lately met no trouble there.

@@ -36,6 +36,7 @@ bool Stretch::spoils(const Route& route) const {
 // The greedy cover of a set.
 Guess explain(std::vector<Stretch> stretches, const std::function<bool(const Guess&)>& leaves_a_way) {
   Guess guess;
+  if (stretches.empty() || !leaves_a_way(guess)) return guess;
   while (true) {
     // Of equals, the first is in the latest stretch, and furthest on: a trace ends before a router that keeps silent.
     std::vector<std::pair<RouterId, double>> odds;

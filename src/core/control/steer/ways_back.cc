@@ -49,7 +49,8 @@ std::set<RouterId> Steering::unharmed_routers(const Buckets& buckets) const {
 // Trouble that has gone on outweighs a drain, or another router's word, until copies show that it is over.
 bool Steering::may_leave_last_resort(const Bucket& bucket) {
   return bucket.bps > 0 && !bucket.route.empty() && suspects_.is_quiet(bucket.route.back(), clock_.now()) &&
-         table_.common().of(bucket.route) >= routing::kDrained;
+         planner_.last_resorts_on(bucket.route) >
+             planner_.last_resorts_on(table_.shortest().route_to(bucket.route.back()));
 }
 
 void Steering::leave_last_resorts() {
@@ -95,8 +96,8 @@ void Steering::try_suspects(const Bucket& bucket) {
   const RouterId egress = bucket.route.back();
   const double loss = std::max(bucket.loss.lasting(clock_.now()), bucket.pressure(clock_.now()));
   const auto is_suspect = [&](RouterId router) { return suspects_.holds(egress, router); };
-  if (loss < limits::kWorkingLoss && std::ranges::none_of(bucket.route, is_suspect) && !may_leave_last_resort(bucket))
-    return;
+  const bool is_content = loss < limits::kWorkingLoss && std::ranges::none_of(bucket.route, is_suspect);
+  if (is_content && !may_leave_last_resort(bucket)) return;
   if (!has_any_to_try(egress) || !acquittals_.may_begin(egress)) return;
   const routing::Avoid avoid = avoid_in_trial(bucket);
   const Route route = planner_.cheapest(avoid, bucket);
