@@ -15,6 +15,7 @@ audit::Incident placed(const Route& way, size_t hop, Instant when = {}) {
 // For ways from 0 to 99, on a map whose ways all pass those routers.
 Guess guess_for(const std::vector<audit::Incident>& latest_first, const Route& on_every_way = {}) {
   std::vector<Stretch> stretches;
+  stretches.reserve(latest_first.size());
   for (const audit::Incident& incident : latest_first) stretches.emplace_back(incident);
   return explain(stretches,
                  [&](const Guess& guess) { return std::ranges::find_first_of(guess, on_every_way) == guess.end(); });
