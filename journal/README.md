@@ -204,6 +204,7 @@ Speed: [where-the-time-goes](runs/where-the-time-goes.md), [collapse](decisions/
 | [runs-edge-and-hosts.md](runs/runs-edge-and-hosts.md) | A tester's trials of the edge, the host and the operator's orders in 0.4.0 | A record |
 | [runs-seals-and-answers.md](runs/runs-seals-and-answers.md) | A tester's trials of seals, answers, dates and the upgrade to 0.4.0 | A record |
 | [second-reading-0.4.0.md](runs/second-reading-0.4.0.md) | A second reading of the tests that 0.4.0 edited: what was mended, and what stays looser | A record |
+| [scripts-0.4.1.md](runs/scripts-0.4.1.md) | The testers' scripts for leaks and losses, run again after the fixes | 28 of 29 hold |
 | [strict-again.md](runs/strict-again.md) | Each check that 0.4.0 loosened, and what stands now | Stands |
 | [second-reading-planes.md](runs/second-reading-planes.md) | A second reading of the boundary, the store's journal, forward secrecy and the tests that they edited | A record |
 | [second-reading-threads.md](runs/second-reading-threads.md) | A second reading of the control thread, a pardon's allowance, and the changes and tests that landed with them | A record |

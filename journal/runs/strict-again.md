@@ -76,3 +76,6 @@ Four of the audit's scenarios were simulated, with little background traffic. Th
 
 - `hostile`: the first seal takes over 32 s, [as was known](second-reading-0.4.0.md#even-the-looser-limit-was-broken). And b1 seals nothing for 27 s after a restart, which is longer than the audit lays to any bug. Not traced.
 - `full`: the stream `back` is reordered for 10 s. Not traced.
+
+**Another reader checked the mend of the audit.** It only takes excuses away, so nothing that was `BROKEN` can now be `known`, and the audit's 112 tests pass. A cause still counts up to 3 s into the window that lacks a seal.
+`cause_of_gap` in `promise-check` lost only the excuse of a lag: it still names a bug for a record that came after the gap had begun. That changes a label, and no exit status.

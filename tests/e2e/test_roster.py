@@ -8,6 +8,7 @@ from pathlib import Path
 from typing import Any
 
 import pytest
+from known_bug import known_bug
 from labs import BIN, pardon_but_for, tally, wait_until
 from namespaces import needs_root
 from plain_mesh import ask
@@ -107,6 +108,31 @@ def test_a_site_that_has_restarted_behind_a_cut_confirms_no_order_without_the_fo
         shutil.rmtree(made.keys / "routers")
         said = tally(*words, *made.sockets(*"pqrst"), check=False)
         assert said.returncode == 3 and "not confirmed at a, nor at 3 more" in said.stderr
+
+
+@pytest.mark.parametrize("change", ["order", "pardon"])
+def test_nor_does_one_whose_only_way_out_is_convicted_or_is_being_pardoned(
+        tmp_path: Path, monkeypatch: pytest.MonkeyPatch, change: str) -> None:
+    monkeypatch.setenv("TALLY_KEYS", str(tmp_path / "mesh"))
+    links = ["ab", "bc", "cd", "de", "ef", "fa", "ap", "pq", "qr", "rs", "sp"]
+    with contextlib.closing(SmallMesh(tmp_path, "abcdefpqrs", links)) as made:
+        if change == "order":
+            made.plant("a")
+            made.await_blame("convicted:a", at="pqrs")
+        for name in "abcdefpqrs":
+            made.kill(name)
+        for name in "pqrs":
+            made.start(name)
+        await_reach(made, "q", 4)
+        made.await_running("pqrs")
+        words = order_file(made) if change == "order" else ["pardon", *pardon_of(made, "a"), "--despite-partition"]
+        (made.keys / "routers").rename(tmp_path / "elsewhere")
+        said = tally(*words, *made.sockets("q"), check=False)
+        (tmp_path / "elsewhere").rename(made.keys / "routers")
+        with_folder = tally(*words, *made.sockets("q"), check=False)
+    assert with_folder.returncode == 3 and "not confirmed at b, c, d, e and f" in with_folder.stderr
+    with known_bug("roster-ends-at-a-convict"):
+        assert said.returncode == 3
 
 
 @pytest.mark.parametrize("question", ["certificates", "credentials"])

@@ -14,6 +14,6 @@ The hold is now kept by egress, so that an answer does not walk the packets of t
 
 A hold of 8,192 from the start was weighed, and not built. It is emptied while the worker stands still, and that would then happen in plain use.
 
-**Test.** `AWorkerApart.HoldsMoreIfTheAnswerIsLateSoThatOtherCustomersAreRead`. No second tester has tried this fix.
+**Test.** `AWorkerApart.HoldsMoreIfTheAnswerIsLateSoThatOtherCustomersAreRead`. A second reader found no fault in the hold's count or in the worker's waking, and the script of the first fix holds. Nobody has stopped the control thread again.
 
 **Cost.** A late answer can cost the memory of 8,192 packets, which then leave at once. Beyond that number all customers wait again, and lose packets once the device's queue is full, where 0.4.0 dropped only those that lacked a route. The worker cannot read past a packet without keeping it or dropping it.

@@ -9,6 +9,8 @@ The egress still had the link accused. But the ingress counted no harm and no lo
 
 **Fix.** A report that names a boot is no such sign.
 
-**Test.** `EndlessReports.OfAForgedNumberShowDamageAndEndNoRun` fails without the fix. On real routers the victim is named again, and a restored ingress is still heard at once. No second tester has read it.
+**Test.** `EndlessReports.OfAForgedNumberShowDamageAndEndNoRun` fails without the fix. On real routers the victim is named again, and a restored ingress is still heard at once.
 
 **Cost.** None.
+
+**A second reader** found no other way for the number of a packet that did not open to become a report's `first` or `count`. The script of [restored-ingress-goes-dark](restored-ingress-goes-dark.md) holds. No forger was played again.

@@ -15,6 +15,8 @@ What waits for more senders is now kept for each session, so one liar cannot fil
 
 **Tried.** At first every accusation needed more than `f` senders. `APardonedConviction.KeepsItsDatesAndEvidenceThoughEveryRouterGetsANewDiskInTurn` then lost its link's accusation at all six routers.
 
-**Test.** `AConvictionThatEnds.BringsNoAccusationThatItsDeadKeyMakesUp`, `IsNotToldOnOneNeighborsWordByALowerF`, `IsNotHiddenByALiarThatSaysTheClockWasStepped` and `IsNotHiddenByALiarThatKeepsAsking` fail without the fix. No second tester has read it.
+**Test.** `AConvictionThatEnds.BringsNoAccusationThatItsDeadKeyMakesUp`, `IsNotToldOnOneNeighborsWordByALowerF`, `IsNotHiddenByALiarThatSaysTheClockWasStepped` and `IsNotHiddenByALiarThatKeepsAsking` fail without the fix.
 
 **Cost.** A new router with `f` neighbours or fewer that hold it learns no ended accusation of a segment, nor a conviction from before a higher `f`. See [ended-blame-has-gaps](../open/ended-blame-has-gaps.md).
+
+**A second tester** read it, and found no fault. On real routers, three that lost their disks in turn each told of a pardoned confession after 6 s, a leaf too. No liar was played again.

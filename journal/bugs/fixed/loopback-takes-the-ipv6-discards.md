@@ -16,3 +16,5 @@
 
 **Tried by a tester.** The first watch heard only of addresses, so a `lo` that had no IPv6 address took the routes for good. It now hears of the link too: `test_so_it_does_if_lo_has_no_ipv6_address_to_lose`.
 As second reader: the unit is a real remedy, but less strict than the promise. The time until it acts is [open](../open/loopback-opens-a-moment.md).
+
+**Tried by a second tester.** Thirty other devices that came and went did not wake the watch. Twenty changes of `lo`'s MTU beside a running router woke it twenty times, and no more. Neither IPv4 nor IPv6 lost any of 2,000 packets.

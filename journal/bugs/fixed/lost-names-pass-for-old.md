@@ -2,7 +2,7 @@
 
 **State:** fixed.
 
-**Found by.** Admitted in [the design](../../decisions/counts-that-check-themselves.md), and mended by its second reader. No further tester has tried this fix.
+**Found by.** Admitted in [the design](../../decisions/counts-that-check-themselves.md), and mended by its second reader. A further reader found no fault, and did not play it.
 
 **How it showed.** A customer got another prefix, and the file was lost. The answer then claimed to have all its counts from before the change.
 

@@ -16,3 +16,5 @@
 **Test.** `test_noc_pardons.py`.
 
 **Cost.** None: a router that is down gets the second question in place of the one for its status.
+
+**Tried by a second tester,** on real routers. A NOC heard all after a pardon and two rotations, and with all or half of the routers at 0.4.0. A paused router cost 2.1 s, as with 0.4.0. Meshes of over 64 routers were not tried.

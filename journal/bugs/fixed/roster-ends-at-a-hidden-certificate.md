@@ -16,3 +16,6 @@
 **Test.** `-k without_the_folder` in `test_roster.py`.
 
 **Cost.** The roster is worked out again after each poll. No more questions are asked.
+
+**Tried by a second tester,** on real routers. No order got a false 3: not with one router off, after a restart of the rest, beside a convict and a retired router, with a router yet to be installed, or after a mesh had shrunk from eleven to six.
+But a site whose way out is convicted or is being pardoned [still gets a false 0](../open/roster-ends-at-a-convict.md).

@@ -14,3 +14,5 @@ If the checksums are damaged too, the store cannot be told from a mixed backup, 
 **Test.** `DatabaseTest.TakesFromAnOldWholeCopyOnlyWhatIsDamagedAndHasNotChangedSince`.
 
 **Cost.** At a start with damage, one checksum for each value in the file.
+
+**Tried by a second tester.** A real router started alone 450 times with a damaged `store.db`: one wrong bit, a spoilt page or a short file. Each time it had its conviction, its lasting drain and its one order, as it had before this fix. The whole copy was current in all of them.

@@ -14,3 +14,5 @@ It goes by the first address that the kernel lists. If the kernel chose another,
 **Weighed for the rest.** To borrow always, as 0.4.0 did, takes the LAN's multicast from every such host, and for good.
 
 **Test.** `test_a_flow_that_began_before_the_device_had_borrowed_it_gets_it_too` in [test_tun_address.py](../../../tests/e2e/test_tun_address.py) fails without the fix. The next test there is the expected failure. The ICMP errors have none.
+
+**Tried by a second tester,** on real routers. A flow that the first rule does not match lost none of 2,500 packets while the device borrowed, in four runs, on `lan` and on `vlan10`. No address or route was left behind, and none changed afterwards.
