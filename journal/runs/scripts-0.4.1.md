@@ -3,7 +3,7 @@
 A tester who wrote none of the fixes ran the scripts that first showed the gravest bugs of 0.4.0: those that leak, lose data or leave a customer dark.
 Each ran once, unchanged, on the programs of 5e856063, six at a time on nine busy cores. Their controls were not run.
 
-**28 of 29 hold.** Four on stores and counts ran again at 1c114d32, after two more mends of those, and hold. One run cannot show that a rare failure has gone. Bugs that were known only from the journal have no such script.
+**28 of 29 hold.** Four on stores and counts ran again at 1c114d32, after two more mends of those, and hold. So do the three on attackers at 6842bd96, after one of steering. One run cannot show that a rare failure has gone. Bugs that were known only from the journal have no such script.
 
 | script | result | its page is | note |
 |---|---|---|---|
