@@ -154,6 +154,7 @@ Speed: [where-the-time-goes](runs/where-the-time-goes.md), [collapse](decisions/
 | [collapse.md](decisions/collapse.md) | What makes 640 routers collapse: three loops, 21 runs, and five cures to try | The cures are in [doing-less](decisions/doing-less.md) |
 | [dated-back.md](decisions/dated-back.md) | An accusation that is dated back spoils only the epochs that it adds | Stands |
 | [harrowgate-0.4.0.md](runs/harrowgate-0.4.0.md) | Harrowgate as 640 processes in turn with three earlier commits, its outages, and the kick | Measurements. Most targets are met in one run of three |
+| [harrowgate-0.4.1.md](runs/harrowgate-0.4.1.md) | 640 processes on even and uneven hosts, in turn with 0.4.0 | Measurements |
 | [harrowgate-with-cures.md](runs/harrowgate-with-cures.md) | Harrowgate as 640 processes after the work on speed, in turn with earlier commits | Measurements. The targets are missed |
 | [doing-less.md](decisions/doing-less.md) | A late router does less: the cures for the collapse, two more causes, and what each gains | Stands. Seals come back too late |
 | [the-kick.md](decisions/the-kick.md) | News of waiting summaries kept up the storm. Why the accused first cost copies | Stands. The last router still seals too late |

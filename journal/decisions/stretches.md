@@ -51,10 +51,51 @@ Without fading there were none either. Fading is kept, since old weight could ot
 With other random choices for the routers (`--redraw`), **0.4.0 fails that seed in 14 draws of 32**, and that form in 8. So its passing is luck, before and after.
 
 We tried five small variants, with 16 or 24 draws each. All but one still failed the pinned draw, and 6 to 11 of 24 in all. The one that passed takes back a change that nothing had asked for: that a bucket whose way works should send no copies, even if it passes a suspect.
-It fails 6 of 24. The test is unchanged, and the next change to steering may trip it again.
+Merged with other changes at 8aba3c86, it failed the pinned draw again. With the mends below, which had other reasons, it passes that draw and fails 9 of 32. The test is unchanged, and any change to the core may trip it.
 
 `fuzz-62` breaks "traffic keeps flowing" on 3 of 64 seeds, before and after. Two of those are now among the suite's 20, where one was, and that uses up the suite's allowance of two strays.
 
 ## Results
 
-RESULTS
+On fresh seeds of the sweep, paired:
+
+| late | 0.4.0 | 8aba3c86 | f373f33d | our aim |
+|---|---|---|---|---|
+| of 1,230 ordinary scenarios | 34 | 5 | **6** | at most 5 |
+| of 276 with one or two hubs | 51 | 0 | 0 | 0 |
+| of 93 with three | 61 | 0 | 0 | at most 5 |
+
+Streams that are out for 10 s or more in all fell from 28 to 16 on ordinary maps, and from 99 to 41 with hubs. The 16 ordinary streams that end with loss, and not by an attacker, are as many as before.
+
+The six are one to three late strikes each, but for 106209. We read five of them at 8aba3c86:
+
+| seed | why the victim went back |
+|---|---|
+| 6283 | To a router that resets its links, as "the usual route has room again": [between-two-attackers](../bugs/open/between-two-attackers.md) |
+| 106082 | A third attacker struck on the detour, and the next guess left out a first one that had only reset links. The same bug |
+| 6378 | The clean way was full, and lost 56%. Starving traffic tries a suspect after its pause. At f373f33d another stream of that run is late |
+| 106209 | A thin stream among three droppers of 2% that plead congestion. Those are doubts, and leave no stretch: [thin-victim-comes-home](../bugs/open/thin-victim-comes-home.md) |
+| 206296 | The same, when a second attacker spoilt the detour |
+| 106161 | New at f373f33d, and not read. It has two such droppers too |
+
+**Other runs,** at f373f33d. The scorecard holds 37 of 38, and none is worse. Of 1,000 fresh random scenarios from 951000000, 14 fail, as with 0.4.0; twelve are the same, and the others [concern seals](../bugs/fixed/convict-ends-the-wait.md). None blames a correct router.
+Of 1,000 fresh plain attacks from 952000000, 7 fail. Six have an attacker that resets its links. 0.4.0 fails six of the seven too, but passes 952000437.
+
+**Cost.** [Harrowgate](../runs/harrowgate-0.4.1.md) shows none in CPU, but its worst stream's settled loss was higher in all three pairs. `src` grew by about 270 lines.
+A tester saw two runs of 120 in which honest faults kept traffic on a detour at 800 s, which 0.4.0 had left by 700 s.
+
+## A tester's reading
+
+A tester played 240 plain attacks with a restart, a gap, a flap or a drain, 70 longer ones, and 120 runs of honest faults. All were simulated, but for the restart. Nobody has tried the three mends.
+
+| found | now |
+|---|---|
+| With no way left, the guess took 458 ms on routes of 110 hops, at each change of the map | Mended: it is not sought then |
+| A restart turned the weights upside down, and forgot that trouble had come again | Mended |
+| A drain that no way avoids began trials, which moved traffic that lost nothing | Mended: `ADrainThatNoWayAvoids` |
+| A restarted ingress tries its dropper once more | [Open](../bugs/open/restart-gives-a-victim-back.md) |
+| A dropper that resets links gets its victim back after ten minutes | [Open](../bugs/open/ten-minutes-give-a-victim-back.md) |
+
+The same tester read the new check, and found it sound but narrow. Any fault in the mesh switches it off, and one attacker's steady harm hides another's return.
+
+`ADropperThatCutsTracesShortFarAway` plays the lead about traces that are cut short. It holds, and was not run on 0.4.0.

@@ -14,5 +14,6 @@ The convict cannot prolong the wait by its word either: the alarm comes, and the
 **Test.** `AConvictInAMeshThatWaits.*`, with kept and with empty disks, fail without the fix.
 
 **Cost.** A router that has rebooted, and whose only neighbours are convicts, needs `tally resume` to seal again. It forwards meanwhile.
+So 2 of 1,000 random scenarios that 0.4.0 passes now end with routers that do not seal: 951000451 and 951000587. In both, every disk is torn or lost at once, and the waiting routers lie behind convicts.
 
 **A tester** restarted four real routers without their marks. `tally resume` at the convict refused, with `--despite-partition` it resumed only the convict, and at another router it resumed all.

@@ -63,3 +63,8 @@ Attackers that only drop and reset are not hindered, as a bad wire does the same
 
 The rule for a thin victim beside a busy customer only moves traffic to where there is room, and is the one to try first.
 A build with all of these and [the new order of probes](../fixed/silent-dropper-keeps-a-trickle.md) had three stray failures in the marginal tests, where two are allowed: `fuzz-62` on seeds 1 and 3, and `seed-3129008313` on seed 3.
+
+## With stretches
+
+[The guess](../../decisions/stretches.md) ends the sum over routers. `open/two-attackers-that-reset` now fails on 1 of 40 seeds.
+What is left is mostly an attacker that resets its links beside one or two others: 6 of 1,000 plain attacks, such as `tally sim fuzz --plain --seed 952000590 --runs 1`. A reset cuts the trace short, and one failure leaves no stretch, so that router stays out of the guess.
